@@ -87,11 +87,11 @@ def test_u3_gaps_do_not_become_class_0_in_python(in_python, raster):
 @pytest.mark.parametrize("change", [pytest.param("", marks=control), "x <- x + 0", "terra::NAflag(x) <- 200"])
 def test_u4_terras_guess_does_not_make_degrees_of_a_simulated_landscape(in_r, change):  # noqa: F811
     write_map("map.tif", LAND[:50, :50], (0, 1, 0, 50, 0, -1), crs=None)
-    assert census_or_none("map.tif", "--metrics=ta")["landscape"]["metrics"]["ta"] == 0.25
+    assert census_or_none("map.tif", "--metrics=ta", "--cell-size=1m")["landscape"]["metrics"]["ta"] == 0.25
     assert in_r(f"""
         x <- terra::rast("map.tif")
         {change}
-        answer <- tryCatch(census(x, metrics = "ta")$value, patchcensus_error = function(...) NULL)
+        answer <- tryCatch(census(x, metrics = "ta", cell_size = 1)$value, patchcensus_error = function(...) NULL)
     """) == (None if change == "x <- x + 0" else [0.25])
 
 

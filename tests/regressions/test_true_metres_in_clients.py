@@ -138,3 +138,15 @@ def test_python_is_told_how_to_convert_kilometres():
         patchcensus.run(array)
     converted = eval(str(refusal.value).split("convert them with: ")[1], {"array": array})
     assert patchcensus.run(converted).landscape["ta"].item() == 20_000
+
+
+def test_r_declares_the_unit_of_a_map_without_a_crs(in_r):
+    write_map("land.tif", CELLS, (0, 1, 0, 10, 0, -1), None)
+    write_map("degrees.tif", CELLS, (0, 1, 0, 10, 0, -1), "EPSG:4326")
+    unknown, in_degrees, *declared = in_r("""
+    ta <- function(...) suppressWarnings(census(..., metrics = "ta")$value)
+    answer <- list(is.na(ta("land.tif")), ta("degrees.tif"), ta("land.tif", crs = 4326), ta("land.tif", crs = sf::st_crs(4326)),
+                   ta("land.tif", cell_size = 100), suppressWarnings(lsm_l_ta("land.tif"))$value)
+    """)
+    assert unknown == [True]
+    assert declared == [in_degrees, in_degrees, [200], [0.02]]
