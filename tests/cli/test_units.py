@@ -119,7 +119,8 @@ def test_degrees_take_no_cell_size(cli):
     assert "in degrees" in cli.refusal("run", bare(), "--crs", 4326, "--cell-size", "30m")
 
 
-def test_python_declares_the_unit_of_a_file(cli):
+def test_python_declares_the_unit_of_a_file(cli, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(cli.path))
     assert patchcensus.run(bare(), crs=4326).landscape["ta"].item() == hectares(cli.census("map.tif", "--crs", 4326))
     assert patchcensus.run("map.tif", cell_size=30).landscape["ta"].item() == pytest.approx(324)
 
