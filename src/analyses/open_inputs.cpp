@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "analyses/analysis.h"
+#include "analyses/forest.h"
 #include "census/absent_classes.h"
 #include "census/edit_options.h"
 #include "census/legend_rules.h"
@@ -94,6 +95,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   TRY(fit_job(job, infos));
   for (const auto& map : maps) TRY(compare_legend(job, *map));
   for (const auto& map : maps) TRY(check_thresholds(job.reclass, *map));
+  TRY(check_open_land(job, *maps.front()));
   for (auto& map : maps) map = as_measured_by(job, map);
 
   const auto watched = std::make_shared<Watched>(Watched{job, std::move(maps)});

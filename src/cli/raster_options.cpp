@@ -33,6 +33,7 @@ Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const RasterAr
   };
   terms.fill.is_complete = options.settles_fill();
   terms.is_mask = raster.role == "mask";
+  terms.waits_for_regions = raster.waits_for_regions;
   terms.may_be_empty = raster.role == "tile";
   if (!raster.role.empty()) terms.subject = fmt::format("The {} {}", raster.role, raster.path);
   return open_watched(std::move(terms), open_with, [job](std::span<const Code> classes) {

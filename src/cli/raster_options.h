@@ -18,6 +18,7 @@ struct RasterArgument {
   std::string role;  // Such as "mask" or "tile", if a question must say which raster it is about.
   std::optional<std::string> crs;
   std::optional<std::string> cell_size;
+  bool waits_for_regions = false;  // As in FillTerms.
 
   void add_to(CLI::App& command);
 

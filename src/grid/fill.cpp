@@ -35,4 +35,9 @@ std::string to_string(const Fill& fill) {
   return fmt::to_string(fmt::join(words, ","));
 }
 
+std::optional<Code> as_code(double value) {
+  if (value < min_code || value > max_code || value != std::floor(value)) return std::nullopt;
+  return static_cast<Code>(value);
+}
+
 }  // namespace patchcensus

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
+#include "grid/cells.h"
 
 namespace patchcensus {
 
@@ -25,5 +27,8 @@ struct Fill {
 
 // As parse_fill reads it. Empty if the user has said nothing.
 [[nodiscard]] std::string to_string(const Fill& fill);
+
+// Nothing unless a class may have that value.
+[[nodiscard]] std::optional<Code> as_code(double value);
 
 }  // namespace patchcensus

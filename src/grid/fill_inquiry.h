@@ -1,12 +1,10 @@
-// Puts the question about fill (fill_question.h) to a map: first by a sample, and again once a job
-// has read the cells, with all the values that it has met.
+// Puts the question about fill (fill_question.h) to a map: first with the values of a sample, and
+// again once a job has read the cells, with all the values that it has met.
 #pragma once
 
 #include <memory>
-#include <span>
 
 #include "grid/fill_question.h"
-#include "grid/fill_sample.h"
 
 namespace patchcensus {
 
@@ -16,41 +14,49 @@ using ValueSink = std::function<void(const ValueTally&)>;
 using OpenWith =
     std::function<Result<std::shared_ptr<const CellSource>>(const Reclass&, ValueSink)>;
 
-[[nodiscard]] ValueTally tally_of(std::span<const Code> classes);
+// The cells of a job's regions, which lie within `bounds`.
+struct CountedCells {
+  Rect bounds;
+  SpansIn spans_in;
+};
 
-// The question must be the same in all calls.
+// For one thread.
 class FillInquiry {
  public:
-  // For a map whose cells are its values.
+  // `open_with` is given if the map may have fractions, or more values than a map may have classes.
   [[nodiscard]] static Result<FillInquiry> begin(std::shared_ptr<const CellSource> map,
-                                                 const FillQuestion& question);
+                                                 OpenWith open_with = {});
 
-  // For one with fractions, or more values than a map may have classes. Its suspects are read as
-  // classes, and its other values in narrow ranges. `known` are values that it is known to hold.
-  [[nodiscard]] static Result<FillInquiry> begin_with_amounts(const OpenWith& open_with,
-                                                              const FillQuestion& question,
-                                                              const ValueTally& known = {});
+  // Fails with the question, if there is one. `met` are further values of the map.
+  [[nodiscard]] Result<> ask(const FillTerms& terms, const MapInfo& map,
+                             const ValueTally& met = {});
 
-  // Fails with the question, if there is one. `met` are further values, which lie in `area`.
-  [[nodiscard]] Result<> conclude(const FillQuestion& question, const ValueTally& met = {},
-                                  const Rect& area = {});
+  // From now on, it does not ask about padding that those cells leave out.
+  void count_only(CountedCells counted) { counted_ = std::move(counted); }
 
-  // Whether it can tell where the suspects among those lie. If not, begin with amounts.
-  [[nodiscard]] bool can_find(const FillQuestion& question, const ValueTally& met) const;
-
-  [[nodiscard]] const FillSample& sample() const { return sample_; }
   [[nodiscard]] const ValueTally& values() const { return values_; }
+  [[nodiscard]] bool has_every_cell() const { return sample_.has_every_cell(); }
+
+  // Reads the map until it meets a cell with data, or one that cannot be read.
+  [[nodiscard]] Result<bool> is_map_empty() const;
 
  private:
-  explicit FillInquiry(std::shared_ptr<const CellSource> map)
-      : map_(std::move(map)), sample_(*map_) {}
-
-  [[nodiscard]] std::optional<Code> code_of(double value) const;
+  [[nodiscard]] Result<> take_sample(int across);
+  [[nodiscard]] Result<> tell_apart(const std::set<double>& values);
+  [[nodiscard]] Result<> look_closer(const FillTerms& terms, const MapInfo& map);
+  [[nodiscard]] std::map<double, Lie> lies(const FillTerms& terms, const MapInfo& map) const;
+  [[nodiscard]] Code code_of(double value) const;
+  [[nodiscard]] Result<bool> is_left_out(Code low, Code high, const Lie& lie);
 
   std::shared_ptr<const CellSource> map_;
+  OpenWith open_with_;                 // Only a map of amounts keeps it.
+  std::map<double, Code> told_apart_;  // The values that such a map is read for.
   FillSample sample_;
+  int across_ = 0;
   ValueTally values_;
-  std::map<double, Code> kept_apart_;  // Empty unless the map is read in ranges.
+  std::set<Code> traced_;
+  std::optional<CountedCells> counted_;
+  std::set<double> left_out_;
 };
 
 }  // namespace patchcensus

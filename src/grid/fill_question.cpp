@@ -2,29 +2,56 @@
 
 #include <cmath>
 
+#include "grid/known_legends.h"
+
 namespace patchcensus {
 namespace {
+
+// With fewer, the other cells are a drawing of a few rectangles, and their shape says nothing.
+constexpr uint64_t least_starts = 16;
 
 // As --fill takes it. Writers round the huge values, so those need not be exact.
 std::string text_of(double value) {
   return std::abs(value) < 1e19 ? fmt::format("{}", value) : fmt::format("{:g}", value);
 }
 
-// Whether a cast makes it of a no-data value that the cells' type cannot hold: -1 is 255 as a byte.
-bool is_cast_of(double nodata, double value, const MapInfo& map) {
-  if (value == nodata || value == 0 || std::abs(nodata) > 1e5) return false;
-  // Maps of 32 bits hold any no-data value, and have no such casts to fear.
-  if (map.has_wide_values) return std::abs(value - nodata) == 1 << 16 && as_code(value);
-  return std::fmod(value - nodata, 1 << 8) == 0;
+// The end of a type of cells, as 255 and -32768 are, or all nines.
+bool is_round_limit(double value) {
+  const double size = std::abs(value);
+  for (const int bits : {7, 8, 15, 16, 31, 32, 63}) {
+    const double below = std::ldexp(1, bits) - size;
+    if (below == 0 || below == 1 || (below == 2 && bits % 8 == 0)) return true;
+  }
+  for (int64_t nines = 99; nines < INT32_MAX; nines = 10 * nines + 9) {
+    if (size == static_cast<double>(nines)) return true;
+  }
+  return size >= 1e19;
 }
 
-std::string name_in(const Legend& legend, double value) {
-  const auto found = legend.find(as_code(value).value_or(no_data));
-  return found == legend.end() ? "" : found->second.name;
+// Classes are often numbered 0, -1 or 99, but seldom 255 or -128.
+bool is_marker(double value) {
+  return value <= -99 || (value >= UINT8_MAX - 1 && is_round_limit(value));
+}
+
+// The declared no-data value that a cast makes it of, as -1 is 255 in a byte.
+std::optional<double> origin_of(double value, const MapInfo& map) {
+  for (const double nodata : map.nodata.values) {
+    if (map.nodata.is_stated || value == nodata || value == 0 || std::abs(nodata) > 1e5) continue;
+    // Maps of 32 bits hold any no-data value, and have no such casts to fear.
+    if (map.has_wide_values ? std::abs(value - nodata) == 1 << 16 && as_code(value)
+                            : std::fmod(value - nodata, 1 << 8) == 0) {
+      return nodata;
+    }
+  }
+  return std::nullopt;
 }
 
 bool has(const Legend& legend, double value) {
   return legend.contains(as_code(value).value_or(no_data));
+}
+
+std::string name_in(const Legend& legend, double value) {
+  return has(legend, value) ? legend.at(static_cast<Code>(value)).name : "";
 }
 
 bool is_of_a_product(const Legend& legend) {
@@ -36,251 +63,207 @@ bool is_of_a_product(const Legend& legend) {
   });
 }
 
-// Classes are often numbered 0, -1 or 99, but seldom 255 or -128.
-bool is_large_marker(double value, const Standing& standing) {
-  return standing.is_marker() && (value >= UINT8_MAX - 1 || value <= -99);
+bool surrounds(const Lie& lie) {
+  return (lie.of_rim >= 0.8 || lie.corners == 4) && lie.beyond_hull >= 0.1 && lie.other_cells >= 32;
 }
 
-// Empty unless its distance from the other values shows that it is no class.
-std::string why_too_far(double value, const Standing& standing, const Lie& lie) {
-  const auto& others = standing.others();
-  if (others.size() < 2) return "";
-  bool is_too_far = standing.is_far() && standing.is_among_amounts() && lie.is_plateau;
-  if (value == 0) {
-    // Where it is most of the map it means "none", as beside the years of a loss.
-    is_too_far = standing.is_far() && (others.size() > 2 || lie.is_stray) && !lie.is_matrix &&
-                 lie.share_of_cells > 0 && lie.share_of_cells < 0.5;
-  } else if (is_large_marker(value, standing)) {
-    // Scattered codes may well go on to 255, but a count or a percentage does not.
-    const bool are_dense = standing.is_among_amounts() ||
-                           standing.span_of_others() <= 2 * static_cast<double>(others.size());
-    is_too_far |= (standing.is_far() && (lie.is_stray || (is_round_limit(value) && are_dense))) ||
-                  (is_round_limit(value) && std::abs(value) >= 999 &&
-                   standing.gap() > 3 * standing.span_of_others()) ||
-                  (lie.is_stray && standing.gap() >= 25 && others.size() < 2 * least_amounts);
-  }
-  is_too_far |=
-      standing.is_among_amounts() && standing.gap() > 10 * standing.span_of_others() && value != 0;
-  if (!is_too_far) return "";
-  return fmt::format("lies far from its other values, such as {:g} and {:g}", others.front(),
-                     others.back());
+bool lies_only_outside(const Lie& lie, bool is_usual) {
+  if (is_usual) return lie.inland <= 0.05 && (lie.of_rim >= 1.0 / 32 || lie.corners > 0);
+  return lie.inland <= 0.001 && lie.of_rim >= 1.0 / 8;
 }
 
 }  // namespace
 
-bool FillQuestion::is_under_an_open_rule(double value) const {
+bool lies_as_padding(const Lie& lie, bool is_usual) {
+  return lie.other_starts >= least_starts &&
+         (surrounds(lie) || lie.straight >= 0.15 || lies_only_outside(lie, is_usual));
+}
+
+Error FillTerms::question(std::string_view finding, std::string_view answer) const {
+  const std::string given = to_string(fill);
+  const std::string start = given.empty() ? "" : given + ",";
+  const char* const it = answer == "negative" ? "them" : "it";
+  const std::string advice =
+      command_for
+          ? fmt::format("leave {0} out with: {1} ; or count {0} with: {2}", it,
+                        command_for(start + std::string(answer)), command_for(start + "none"))
+      : is_mask
+          ? "write the values to keep after a colon, with both ends of each range, as in 0..<500."
+          : fmt::format(
+                "give --fill {0}{1} to leave {2} out, or --fill {0}none to count {2} as land like "
+                "any other class.",
+                start, answer, it);
+  return {Problem::bad_input, fmt::format("{} {}; {}", subject, finding, advice)};
+}
+
+Result<> FillTerms::refuse_empty_map() const {
+  if (fill.is_complete || may_be_empty) return {};
+  const std::string given = to_string(fill);
+  return fail(Problem::bad_input,
+              "{} has no cell with data; check the file, its band and its no-data value{}.",
+              subject,
+              is_mask ? ""
+                      : fmt::format(", or give --fill {}none to take it as it is",
+                                    given.empty() ? "" : given + ","));
+}
+
+FillSuspect::FillSuspect(double value, const ValueTally& all, const FillTerms& terms,
+                         const MapInfo& map)
+    : value_(value), terms_(terms), map_(map) {
+  for (const auto& [other, cells] : all.cells()) {
+    if (other != value) others_.push_back(other);
+  }
+  // One fill must not hide another.
+  while (others_.size() > 2 && is_round_limit(others_.back())) others_.pop_back();
+  while (others_.size() > 2 && others_[0] < 0 && is_round_limit(others_[0])) {
+    others_.erase(others_.begin());
+  }
+  if (others_.empty()) return;
+  gap_ = std::max({0.0, others_.front() - value, value - others_.back()});
+  span_ = others_.back() - others_.front();
+}
+
+bool FillSuspect::is_under_an_open_rule() const {
   const Reclass& reclass = terms_.reclass;
   const auto bounds_it = [&](const Reclass::Range& range) {
-    return range.holds(value) &&
-           (std::isfinite(range.high - range.low) || range.low == value || range.high == value);
+    return range.holds(value_) &&
+           (std::isfinite(range.high - range.low) || range.low == value_ || range.high == value_);
   };
-  return reclass.target_of(value) && !reclass.singles.contains(as_code(value).value_or(no_data)) &&
+  return reclass.target_of(value_) &&
+         !reclass.singles.contains(as_code(value_).value_or(no_data)) &&
          std::ranges::none_of(reclass.ranges, bounds_it);
 }
 
-bool FillQuestion::is_answered(double value) const {
-  const auto is_its_origin = [&](double nodata) { return is_cast_of(nodata, value, map_); };
-  // The numbers of zones are names, so only a marker can stand out among them.
-  if (terms_.command_for && value > 0 && !is_round_limit(value) &&
-      !names_no_data(name_in(map_.legend, value)) &&
-      std::ranges::none_of(map_.nodata.values, is_its_origin))
+bool FillSuspect::is_answered() const {
+  // The numbers of zones are names, so only a round limit that does not count on can stand out.
+  if (terms_.command_for && value_ > 0 && (!is_round_limit(value_) || gap_ <= 1) &&
+      !names_no_data(name_in(map_.legend, value_)) && !origin_of(value_, map_)) {
     return true;
-  return terms_.fill.is_complete || terms_.fill.covers(value) ||
-         !is_class(terms_.reclass.target_of(value).value_or(0)) ||
-         (terms_.is_mask && !is_under_an_open_rule(value));
+  }
+  return terms_.fill.is_complete || terms_.fill.covers(value_) ||
+         !is_class(terms_.reclass.target_of(value_).value_or(0)) ||
+         (terms_.is_mask && !is_under_an_open_rule());
 }
 
-// A map of two values, such as 0 and 1 for forest, needs both.
-bool FillQuestion::is_half_of_a_mask(double value, const ValueTally& all) const {
-  const auto& cells = all.cells();
-  if (cells.size() != 2) return cells.size() < 2;
-  const double other = cells.begin()->first == value ? cells.rbegin()->first : cells.begin()->first;
-  if (terms_.is_mask && !is_answered(other) && value != 0) return false;  // Its rule keeps both.
-  return other <= 0 || other == 1 || other == 100 || is_round_limit(other);
+bool FillSuspect::is_among_amounts() const {
+  return others_.size() >= 30;
 }
 
 // Whether a legend lacks it, and has at least half of the other values.
-bool FillQuestion::is_foreign(double value, const Standing& standing) const {
+bool FillSuspect::is_foreign() const {
   const auto is_lacked_by = [&](const auto& knows) {
-    const auto known = static_cast<size_t>(std::ranges::count_if(standing.others(), knows));
-    return !knows(value) && known > 0 && 2 * known >= standing.others().size();
+    const auto known = static_cast<size_t>(std::ranges::count_if(others_, knows));
+    return !knows(value_) && known > 0 && 2 * known >= others_.size();
   };
-  if (has(terms_.chosen, value)) return false;
-  if (is_lacked_by([&](double each) { return has(terms_.chosen, each); })) return true;
-  return is_lacked_by([&](double each) { return !name_in(map_.legend, each).empty(); }) ||
-         (standing.product_that_lacks_it() != nullptr && standing.others().size() > 2 &&
-          name_of(value).empty());
+  return !has(terms_.chosen, value_) &&
+         (is_lacked_by([&](double each) { return has(terms_.chosen, each); }) ||
+          is_lacked_by([&](double each) { return !name_in(map_.legend, each).empty(); }));
 }
 
-bool FillQuestion::is_suspect(double value, const ValueTally& all, bool holds_corners) const {
-  if (is_answered(value)) return false;
-  const Standing standing(value, all);
-  return standing.is_marker() || standing.is_apart() || is_foreign(value, standing) ||
-         (holds_corners &&
-          (standing.leaves_a_gap() || standing.is_remote() || standing.others().size() < 2));
+bool FillSuspect::is_usual() const {
+  if (is_among_amounts() && gap_ == 0) return value_ == 0 || value_ == -1 || is_round_limit(value_);
+  return value_ <= 0 || is_round_limit(value_) || is_foreign();
 }
 
-std::vector<double> FillQuestion::suspects_in(const ValueTally& all) const {
-  std::vector<double> suspects;
-  for (const auto& [value, cells] : all.cells()) {
-    if (is_suspect(value, all, false)) suspects.push_back(value);
-  }
-  return suspects;
+bool FillSuspect::stands_out() const {
+  return !is_answered() && (is_usual() || (gap_ > span_ / 2 && may_pad()));
 }
 
-bool FillQuestion::is_padding(double value, const Standing& standing, const Lie& lie) const {
-  if (value == 0 && lie.is_matrix) return false;  // It is the rest of the land.
-  if (value != 0 && standing.is_among_amounts() && standing.gap() == 0 &&
-      !(lie.is_plateau && (lie.pads || lie.surrounds))) {
-    return false;
+bool FillSuspect::may_pad() const {
+  if (others_.empty() || is_answered()) return false;
+  // A mask or zones of two values need both.
+  if (others_.size() == 1 && (terms_.is_mask || terms_.command_for) && value_ == 0) return false;
+  if (others_ == std::vector{0.0} && (terms_.is_mask || terms_.command_for)) return false;
+  if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) return value_ == 0;
+  return is_foreign() || !is_class_of_a_product(value_, others_);
+}
+
+bool FillSuspect::pads(const Lie& lie) const {
+  if (!may_pad()) return false;
+  // It is a product's water, so an island may lie in it.
+  if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) {
+    return lie.straight >= 0.15 || (surrounds(lie) && lie.is_cropped);
   }
-  // A sea is often a legend's last class, and so somewhat apart from those of one coast. But only a
-  // product tells a sea all round the land from the padding of a clip.
-  // Round a crop, that takes a code of the land which few other legends have.
-  const bool has_rare_code = !standing.others().empty() && standing.others().back() > 100;
-  if (standing.is_sea() && (!lie.is_round_a_crop || has_rare_code) && !is_foreign(value, standing))
-    return false;
-  const bool encloses = lie.pads && lie.surrounds && !lie.is_matrix && !lie.has_little_land;
-  if (standing.leaves_a_gap() && (encloses || lie.is_a_margin) &&
-      (!standing.goes_on_counting() || (encloses && lie.is_a_margin))) {
-    return true;
-  }
-  const bool may_be_a_sea =
-      !standing.is_marker() && !standing.is_among_amounts() && standing.gap() < 50;
-  const bool is_far = standing.is_far() && (!may_be_a_sea || lie.is_round_a_crop);
-  if (lie.keeps_to_the_rim && (standing.is_marker() || is_far)) return true;
-  const bool is_lone_negative = value < 0 && standing.gap() >= -value;
-  if (lie.is_only_outside && (is_lone_negative || is_far)) return true;
-  const bool is_lacked = is_foreign(value, standing);
-  if (lie.pads && (is_lacked || (standing.is_apart() && !may_be_a_sea))) return true;
-  const bool is_cut_off = lie.is_a_margin && !is_sea_of_a_product(value, standing.others());
-  if ((lie.pads || is_cut_off) && standing.is_remote()) return true;
-  if (lie.pads && lie.is_round_a_crop && standing.leaves_a_gap()) return true;
-  // Exports give clouds and lakes the value of their padding.
-  if (!lie.surrounds) return false;
-  if (value != 0) return is_lacked || is_far || is_large_marker(value, standing);
-  // Classes that begin at 0 go on with 1 or 2.
-  const double next = standing.others().empty() ? 0 : standing.others().front();
-  return !standing.is_among_amounts() &&
-         (lie.is_scarce_within_land || (next > 2 && next <= UINT8_MAX));
+  if (terms_.command_for && value_ == 0 && lie.of_rim < 0.3) return false;  // The first zone.
+  return lies_as_padding(lie, is_usual()) ||
+         (stands_out() && surrounds(lie) && (others_.size() >= 2 || lie.is_cropped));
+}
+
+bool FillSuspect::is_in_doubt(const Lie& lie) const {
+  return may_pad() && (lie.of_rim >= 0.5 || pads(lie) ||
+                       (is_usual() && lie.corners > 0 && lie.beyond_hull >= 0.05));
 }
 
 // Empty unless it is no class wherever it lies. This continues "The map holds 255, which".
-std::string FillQuestion::why_no_class(double value, const Standing& standing,
-                                       const Lie& lie) const {
-  if (names_a_class(name_in(terms_.chosen, value)) || names_a_class(name_in(map_.legend, value))) {
+std::string FillSuspect::why_no_class(const Lie& lie, bool is_exact) const {
+  if (names_a_class(name_in(terms_.chosen, value_)) || names_a_class(name_in(map_.legend, value_)))
     return "";
+  if (const auto nodata = origin_of(value_, map_)) {
+    return fmt::format("is what its no-data value {} becomes in cells of its type", *nodata);
   }
-  for (const double nodata : map_.nodata.is_stated ? std::vector<double>() : map_.nodata.values) {
-    if (!is_cast_of(nodata, value, map_)) continue;
-    return fmt::format("is what its no-data value {} becomes in cells of its type", nodata);
-  }
-  if (names_no_data(name_in(map_.legend, value))) {
+  if (names_no_data(name_in(map_.legend, value_)) || names_no_data(name_in(terms_.chosen, value_)))
     return "is no-data by its name, but is not declared so";
+  const char* const usual = "is usually no-data, but is not declared so";
+  const bool is_huge = is_round_limit(value_) && (value_ < -9'999 || value_ >= INT16_MAX);
+  if (value_ == -9'999 || (is_huge && is_under_an_open_rule())) return usual;
+  if (others_.size() < 2 || (terms_.command_for && value_ == 0)) return "";
+  if (value_ == 0 || value_ == INT8_MAX || value_ == -INT8_MIN || is_marker(value_)) {
+    const auto is_known = [&](double each) { return each == 0 || has(terms_.chosen, each); };
+    if (!has(terms_.chosen, value_) && std::ranges::all_of(others_, is_known)) {
+      return "looks like fill, since the legend has every other value of the map";
+    }
   }
-  const bool is_huge = is_round_limit(value) && (value < -9'999 || value >= INT16_MAX);
-  const bool numbers_a_zone = terms_.command_for && standing.gap() <= 1;
-  if (value == -9'999 || (is_huge && is_under_an_open_rule(value) && !numbers_a_zone)) {
-    return "is usually no-data, but is not declared so";
+  // Where 0 is most of the map it means "none", as beside the years of a loss.
+  const bool means_none = value_ == 0 && lie.of_cells >= 0.5;
+  if ((value_ == 0 || is_marker(value_)) && !(means_none && others_.size() < 4) &&
+      is_lacked_by_a_product(value_, others_)) {
+    return usual;
   }
-  if (terms_.command_for && value == 0) return "";  // Zones are often numbered from there.
-  // A legend's file may well leave out a true class with a small code.
-  const auto& others = standing.others();
-  if (standing.is_marker() && (value == 0 || value >= INT8_MAX || value <= -99) &&
-      others.size() >= 2 && !has(terms_.chosen, value) &&
-      std::ranges::all_of(others,
-                          [&](double each) { return each == 0 || has(terms_.chosen, each); })) {
-    return "looks like fill, since the legend has every other value of the map";
+  bool is_far = is_among_amounts() && value_ != 0 &&
+                (gap_ > 10 * span_ || (gap_ > span_ / 2 && lie.of_cells > 0.01));
+  if (value_ == 0) {
+    is_far = (gap_ > span_ && others_.size() > 2 && !means_none) ||
+             (!is_exact && lie.cells == 0 && gap_ > 0 && !is_among_amounts());
+  } else if (is_marker(value_) && gap_ >= 25) {
+    // Scattered codes may well go on to 255, but a count or a percentage does not. And a class is
+    // mixed with the others, so it reaches the rim, and has about as many patches.
+    const auto count = static_cast<double>(others_.size());
+    const bool is_stray = lie.other_starts >= 2 * least_starts &&
+                          (lie.of_rim == 0 || 8 * lie.starts * others_.size() < lie.other_starts);
+    is_far |= (is_round_limit(value_) && gap_ > span_ / 2 &&
+               (is_among_amounts() || span_ <= 2 * count)) ||
+              (is_round_limit(value_) && std::abs(value_) >= 999 && gap_ > 3 * span_) ||
+              (is_stray && (count < 60 || gap_ > span_ / 2));
   }
-  const KnownLegend* const product = standing.product_that_lacks_it();
-  const bool means_none = value == 0 && lie.is_matrix && others.size() < 4;
-  const bool is_sure = lie.is_stray || (others.size() > 2 && (value == 0 || is_round_limit(value)));
-  if (product != nullptr && is_sure && !means_none &&
-      (value == 0 || is_large_marker(value, standing))) {
-    return fmt::format("is no class in {}, whose codes its other values are", product->title);
-  }
-  return why_too_far(value, standing, lie);
+  if (!is_far) return "";
+  return fmt::format("lies apart from its other values, which run from {:g} to {:g}",
+                     others_.front(), others_.back());
 }
 
-std::string FillQuestion::name_of(double value) const {
-  const std::string chosen = name_in(terms_.chosen, value);
-  return chosen.empty() ? name_in(map_.legend, value) : chosen;
-}
-
-Error FillQuestion::question(std::string_view finding, std::string_view answer) const {
-  const std::string given = to_string(terms_.fill);
-  const char* const it = answer == "negative" ? "them" : "it";
-  if (terms_.command_for) {
-    const std::string start = given.empty() ? "" : given + ",";
-    return {Problem::bad_input,
-            fmt::format("{0} {1}; leave {2} out with: {3} ; or count {2} with: {4}", terms_.subject,
-                        finding, it, terms_.command_for(start + std::string(answer)),
-                        terms_.command_for(start + "none"))};
+std::optional<Error> FillSuspect::question(const Lie& lie, bool is_exact) const {
+  if (is_answered()) return std::nullopt;
+  const std::string value = text_of(value_);
+  // A sample that holds nothing else has missed the land within it.
+  const bool hides_the_land = !is_exact && lie.cells > 0 && lie.other_cells == 0 && is_usual();
+  if (!pads(lie) && !(hides_the_land && may_pad())) {
+    const std::string why = why_no_class(lie, is_exact);
+    if (why.empty()) return std::nullopt;
+    return terms_.question(fmt::format("holds {}, which {}", value, why), value);
   }
-  if (terms_.is_mask) {
-    return {Problem::bad_input,
-            fmt::format("{} {}; write the values to keep after a colon, with both ends of each "
-                        "range, as in 0..<500.",
-                        terms_.subject, finding)};
-  }
-  return {
-      Problem::bad_input,
-      fmt::format("{4} {0}; give --fill {1}{2} to leave {3} out, or --fill {1}none to count {3}.",
-                  finding, given.empty() ? "" : given + ",", answer, it, terms_.subject)};
-}
-
-Result<> FillQuestion::ask_about_padding(double value, const Standing& standing,
-                                         const Lie& lie) const {
-  // A product's own class, such as water, may lie round an island. Any other name may mean "no
-  // data" in words that we do not know.
-  const bool is_a_class = has(terms_.chosen, value) && is_of_a_product(terms_.chosen);
-  if (is_a_class && !(lie.is_round_a_crop && value == 0)) return {};
-  const std::string name = name_of(value);
-  const bool may_be_both = value == 0 && (names_a_class(name) || standing.is_among_amounts());
-  Error error = question(
-      fmt::format("has the value {}{} round its rim, like the fill around a clipped map, but {}",
-                  text_of(value), name.empty() ? "" : fmt::format(" ('{}')", name),
-                  may_be_both ? "that may be a class too" : "does not declare it as no-data"),
-      text_of(value));
-  if (may_be_both && !terms_.is_mask && !terms_.command_for) {
+  std::string name = name_in(terms_.chosen, value_);
+  if (name.empty()) name = name_in(map_.legend, value_);
+  Error error = terms_.question(
+      fmt::format("has the value {}{} round its rim{}, like the padding of a clipped map", value,
+                  name.empty() ? "" : fmt::format(" ('{}')", name),
+                  is_exact && lie.of_cells >= 0.01
+                      ? fmt::format(", in {:.0f}% of its cells", 100 * lie.of_cells)
+                      : ""),
+      value);
+  if (lie.inland > 0.05 && !terms_.is_mask && !terms_.command_for) {
     error.message.insert(error.message.size() - 1,
                          ", and if it is both, add the clip's outline as regions");
   }
-  return fail(std::move(error));
-}
-
-Result<> FillQuestion::ask(const ValueTally& all, const std::function<Lie(double)>& lie_of) const {
-  for (const auto& [value, cells] : all.cells()) {
-    if (is_answered(value)) continue;
-    const Standing standing(value, all);
-    const Lie lie = lie_of(value);
-    if (is_padding(value, standing, lie) && !is_half_of_a_mask(value, all)) {
-      TRY(ask_about_padding(value, standing, lie));
-    }
-    if (const std::string why = why_no_class(value, standing, lie); !why.empty()) {
-      return fail(question(fmt::format("holds {}, which {}", text_of(value), why), text_of(value)));
-    }
-  }
-  return {};
-}
-
-Result<> FillQuestion::refuse_negative_border(const ValueTally& all) const {
-  const auto is_open = [&](const auto& each) { return each.first < 0 && !is_answered(each.first); };
-  if (std::ranges::none_of(all.cells(), is_open)) return {};
-  return fail(
-      question("has negative values only round its rim, like the border of a map for FRAGSTATS",
-               "negative"));
-}
-
-Result<> FillQuestion::refuse_empty_map() const {
-  if (terms_.fill.is_complete || terms_.may_be_empty) return {};
-  const std::string given = to_string(terms_.fill);
-  return fail(Problem::bad_input,
-              "{} has no cell with data; check the file, its band and its no-data value{}.",
-              terms_.subject,
-              terms_.is_mask ? ""
-                             : fmt::format(", or give --fill {}none to take it as it is",
-                                           given.empty() ? "" : given + ","));
+  return error;
 }
 
 }  // namespace patchcensus

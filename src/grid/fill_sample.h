@@ -1,74 +1,91 @@
-// Where each value of a map lies, as far as a sample shows it.
+// Where a value lies in a map, as far as a sample shows it.
 //
-//     0 0 1 2 0 0      0 0 1 2 1 0      Padding lies only round the rim, as on the left. A class
-//     0 1 2 1 2 0      0 1 0 1 2 2      has patches inland too. So the sample counts each value's
-//     0 2 1 3 1 0      1 2 1 3 0 1      faces on the rim, and its patches that other values
-//     0 0 3 1 0 0      0 0 3 1 2 1      enclose.
+//     0 0 1 2 0 0      0 0 1 2 1 0      Padding lies round the other cells, as on the left. A
+//     0 1 2 1 2 0      0 1 0 1 2 2      class lies among them. So the sample finds the first other
+//     0 2 1 3 1 0      1 2 1 3 0 1      cell of each row and column from both ends, and the convex
+//     0 0 3 1 0 0      0 0 3 1 2 1      hull of those.
 //
-// A small map is read whole, and a large one in small squares. Which squares depends on the map's
-// cells and its legend, and never on how the file is laid out. See journal/fill.md.
+// A small map is read whole, and a large one in a lattice of squares. Which cells are read depends
+// on the map's cells alone, and never on how the file is laid out. See journal/fill.md.
 #pragma once
 
 #include <set>
 
-#include "grid/fill_evidence.h"
+#include "grid/row_span.h"
 #include "grid/source.h"
 
 namespace patchcensus {
 
-// Cells that cannot be read are left to the job that needs them, so only an outage is an error.
+// The rim is the first cell with data from each end of each row and column.
+struct Lie {
+  double of_rim = 0;
+  double of_cells = 0;     // With data.
+  double beyond_hull = 0;  // The share of the cells with data that the others' hull leaves out.
+  double inland = 0;       // The share of its own cells that have others on all four sides.
+  double straight = 0;     // The others' longest straight edge towards it, over the shorter side.
+  int corners = 0;
+  bool is_cropped = false;  // The others reach all four sides, unlike an island.
+  uint64_t cells = 0;
+  uint64_t other_cells = 0;
+
+  // Cells that differ from their western and northern neighbours. A drawn rectangle has one.
+  uint64_t starts = 0;
+  uint64_t other_starts = 0;
+};
+
+// The cells of a rectangle that a job counts, in row-major order.
+using SpansIn = std::function<std::vector<RowSpan>(const Rect&)>;
+
 class FillSample {
  public:
-  // Whether a value is worth more squares. `holds_corners` is about several of the raster's.
-  using IsSuspect = std::function<bool(Code code, bool holds_corners)>;
+  static constexpr int most_across = 9;
 
-  explicit FillSample(const CellSource& map) : map_(&map), whole_(map.info().rect()) {}
+  // With that many squares along each side. Cells that cannot be read are left to the job that
+  // needs them, so only an outage is an error.
+  [[nodiscard]] static Result<FillSample> of(const CellSource& map, int across);
 
-  // The first step, which tells the values. Most maps need no other.
-  [[nodiscard]] Result<> read_first();
+  // Adds squares on the edge of a value, where that runs between two squares of the lattice.
+  [[nodiscard]] Result<> trace(Code code, const CellSource& map);
 
-  // The second, which tells where the suspects among them lie.
-  [[nodiscard]] Result<> study(const IsSuspect& is_suspect);
+  // All other cells become no-data.
+  [[nodiscard]] FillSample within(const SpansIn& spans_in) const;
 
-  // For values that a job has met in `area`. Unless the sample shows them inland, this seeks them
-  // there, and adds squares in which they lie.
-  [[nodiscard]] Result<> seek(std::set<Code> codes, const Rect& area);
-
-  // Reads the map until it meets a cell with data, or one that cannot be read.
-  [[nodiscard]] Result<bool> is_map_empty() const;
+  // Of the codes from `low` to `high` together.
+  [[nodiscard]] Lie lie_of(Code low, Code high) const;
+  [[nodiscard]] std::map<Code, double> shares_of_rim() const;
 
   [[nodiscard]] const std::set<Code>& seen() const { return seen_; }
-  [[nodiscard]] bool is_partial() const { return failed_reads_ > 0; }
-  [[nodiscard]] bool has_every_cell() const;
-  [[nodiscard]] Lie lie_of(Code code) const;
-
-  // Whether several values below 0 together lie as padding does.
-  [[nodiscard]] bool has_negative_border() const;
+  [[nodiscard]] bool has_no_data() const { return has_no_data_; }
+  [[nodiscard]] bool has_empty_square() const { return has_empty_square_; }
+  [[nodiscard]] bool is_partial() const { return is_partial_; }
+  [[nodiscard]] bool has_every_cell() const { return has_every_cell_; }
 
  private:
-  [[nodiscard]] Result<size_t> read(const Rect& rect);
-  [[nodiscard]] Result<size_t> read_square(double x, double y);
-  [[nodiscard]] Result<> read_first_data_from(double x, double y);
-  [[nodiscard]] Result<> read_inland(const IsSuspect& is_suspect);
-  [[nodiscard]] Result<bool> is_blank(const Rect& rect, Code code) const;
-  [[nodiscard]] Result<bool> are_corners_blank_by_design(Code code) const;
-  [[nodiscard]] Result<bool> does_land_reach_every_side(Code code) const;
-  [[nodiscard]] Result<bool> is_margin(Code code, bool is_of_rows, bool is_last) const;
-  void weigh();
+  struct Square {
+    Rect rect;
+    std::vector<Code> codes;
+  };
 
-  const CellSource* map_;
-  Rect whole_;
+  struct Front {
+    int64_t depth = 0;  // From the map's side.
+    Code code = no_data;
+    bool follows_data = false;  // Within its square.
+  };
+  using Fronts = std::map<int64_t, Front>;  // By row or column.
+
+  // The first cell with data from the west, east, north or south, passing over those codes.
+  [[nodiscard]] Fronts fronts(int side, Code low, Code high) const;
+  [[nodiscard]] Result<Square> read(const Rect& rect, const CellSource& map);
+
+  Shape shape_;
+  Shape lattice_;             // The squares of the lattice come first, in row-major order.
+  int64_t shorter_side_ = 0;  // Of those together.
+  std::vector<Square> squares_;
   std::set<Code> seen_;
-  std::multiset<Code> in_corners_;
-  std::set<Code> with_blank_corners_;
-  std::set<Code> round_a_crop_;
-  std::set<Code> margins_;
-  std::set<Code> missed_;
-  std::map<std::pair<int64_t, int64_t>, size_t> values_in_square_;  // By its first column and row.
-  int failed_reads_ = 0;
-  std::vector<Cells> unweighed_;  // Most maps hold no suspect, and are never weighed.
-  FillEvidence each_;
-  FillEvidence with_negatives_joined_;
+  bool has_no_data_ = false;
+  bool has_empty_square_ = false;
+  bool is_partial_ = false;
+  bool has_every_cell_ = false;
 };
 
 }  // namespace patchcensus

@@ -13,14 +13,6 @@ std::vector<Code> classes_in(const ValueTally& values) {
   return classes;
 }
 
-Rect box_round(const Rect& a, const Rect& b) {
-  if (a.empty() || b.empty()) return a.empty() ? b : a;
-  const int64_t col = std::min(a.col, b.col);
-  const int64_t row = std::min(a.row, b.row);
-  return {col, row, std::max(a.end_col(), b.end_col()) - col,
-          std::max(a.end_row(), b.end_row()) - row};
-}
-
 class WatchedSource final : public CellSource {
  public:
   WatchedSource(FillTerms terms, OpenWith open_with, WarningsAbout warnings_about)
@@ -33,19 +25,21 @@ class WatchedSource final : public CellSource {
     TRY_ASSIGN(map_, open_with_(reclass.applies_on_reading() ? Reclass() : reclass, {}));
     info_ = map_->info();
     is_reclassed_ = info_.has_wide_values && reclass.applies_on_reading();
-    TRY_ASSIGN(FillInquiry first, FillInquiry::begin(map_, question_));
-    if (is_reclassed_ &&
-        (first.sample().is_partial() || first.sample().seen().size() > max_classes)) {
-      TRY_ASSIGN(first, FillInquiry::begin_with_amounts(open_with_, question_));
-    }
-    TRY(first.conclude(question_));
+    TRY_ASSIGN(inquiry_, FillInquiry::begin(map_, is_reclassed_ ? open_with_ : OpenWith()));
+    if (!terms_.waits_for_regions) TRY(inquiry_.ask(terms_, info_));
     if (is_reclassed_) {
       TRY_ASSIGN(map_, open_with_(reclass, [this](const ValueTally& values) { note(values, {}); }));
       info_ = map_->info();
     }
-    info_.sampled_classes = classes_in(first.values());
-    inquiry_ = std::make_unique<FillInquiry>(std::move(first));
+    info_.sampled_classes = classes_in(inquiry_.values());
     return {};
+  }
+
+  [[nodiscard]] Result<> ask_within(const CountedCells& counted) const {
+    if (!terms_.waits_for_regions) return {};
+    const std::lock_guard lock(mutex_);
+    inquiry_.count_only(counted);
+    return inquiry_.ask(terms_, info_);
   }
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
@@ -79,19 +73,11 @@ class WatchedSource final : public CellSource {
     const std::lock_guard lock(mutex_);
     MapInfo named = info_;
     terms_.late_names->put_into(named.legend);
-    const FillQuestion question(terms_, named);
-    FillInquiry last = *inquiry_;
-    if (is_reclassed_ && !last.can_find(question, met_)) {
-      TRY_ASSIGN(last, FillInquiry::begin_with_amounts(open_with_, question, met_));
-    }
-    TRY(last.conclude(question, met_, area_));
+    TRY(inquiry_.ask(terms_, named, met_));
     // A small window of a large map is no reason to read all the rest.
-    if (!last.values().cells().empty() ||
-        (!last.sample().has_every_cell() && 2 * cells_read_ < info_.rect().cell_count())) {
-      return {};
-    }
-    TRY_ASSIGN(const bool is_empty, last.sample().is_map_empty());
-    return is_empty ? question_.refuse_empty_map() : Result<>();
+    if (!inquiry_.has_every_cell() && 2 * cells_read_ < info_.rect().cell_count()) return {};
+    TRY_ASSIGN(const bool is_empty, inquiry_.is_map_empty());
+    return is_empty ? terms_.refuse_empty_map() : Result<>();
   }
 
   [[nodiscard]] std::vector<std::string> late_warnings() const override {
@@ -113,7 +99,7 @@ class WatchedSource final : public CellSource {
   [[nodiscard]] std::vector<Code> classes_met() const override {
     const std::lock_guard lock(mutex_);
     ValueTally values = met_;
-    values.add(inquiry_->values());
+    values.add(inquiry_.values());
     return classes_in(values);
   }
 
@@ -121,7 +107,6 @@ class WatchedSource final : public CellSource {
   void note(const ValueTally& values, const Rect& rect) const {
     const std::lock_guard lock(mutex_);
     met_.add(values);
-    area_ = box_round(area_, rect);
     cells_read_ += rect.cell_count();
   }
 
@@ -129,14 +114,12 @@ class WatchedSource final : public CellSource {
   const OpenWith open_with_;
   const WarningsAbout warnings_about_;
   MapInfo info_;
-  const FillQuestion question_{terms_, info_};
   std::shared_ptr<const CellSource> map_;
   bool is_reclassed_ = false;  // By its reader, which then tells us the stored values.
-  std::unique_ptr<const FillInquiry> inquiry_;
 
   mutable std::mutex mutex_;
   mutable ValueTally met_;
-  mutable Rect area_;
+  mutable FillInquiry inquiry_;
   mutable uint64_t cells_read_ = 0;
 };
 
@@ -148,6 +131,11 @@ Result<std::shared_ptr<const CellSource>> open_watched(FillTerms terms, OpenWith
                                              std::move(warnings_about));
   TRY(map->open());
   return map;
+}
+
+Result<> ask_about_fill_within(const CountedCells& counted, const CellSource& map) {
+  const auto* const watched = dynamic_cast<const WatchedSource*>(&map);
+  return watched == nullptr ? Result<>() : watched->ask_within(counted);
 }
 
 }  // namespace patchcensus

@@ -14,4 +14,7 @@ using WarningsAbout = std::function<std::vector<std::string>(std::span<const Cod
                                                                      OpenWith open_with,
                                                                      WarningsAbout warnings_about);
 
+// Asks what had to wait for the regions. It does nothing for any other map.
+[[nodiscard]] Result<> ask_about_fill_within(const CountedCells& counted, const CellSource& map);
+
 }  // namespace patchcensus

@@ -1,6 +1,9 @@
 #include "grid/known_legends.h"
 
+#include <cmath>
+
 #include "base/text.h"
+#include "grid/fill.h"
 
 namespace patchcensus {
 namespace {
@@ -195,18 +198,44 @@ std::string letters_of(std::string_view name) {
   return letters;
 }
 
+bool has_all(const Legend& legend, std::span<const double> values) {
+  return std::ranges::all_of(
+      values, [&](double each) { return legend.contains(as_code(each).value_or(no_data)); });
+}
+
 }  // namespace
 
 bool names_no_data(std::string_view name) {
+  static const std::set<std::string> spellings{"nodata",      "nodatavalue",   "fillvalue",
+                                               "missingdata", "missingvalue",  "notobserved",
+                                               "unobserved",  "noobservation", "noobservations"};
   const std::string letters = letters_of(name);
-  return letters == "nodata" || letters == "nodatavalue" || letters == "fillvalue";
+  const auto is_in_it = [&](const std::string& each) {
+    return letters.find(each) != std::string::npos;
+  };
+  if (std::ranges::none_of(spellings, is_in_it)) return false;
+  // It may be any run of whole words, but "Mono data" is no "no data".
+  const auto is_letter = [&](size_t at) { return !letters_of(name.substr(at, 1)).empty(); };
+  std::set<size_t> breaks{0, letters.size()};
+  for (size_t at = 0, count = 0; at < name.size(); ++at) {
+    if (is_letter(at)) {
+      ++count;
+    } else {
+      breaks.insert(count);
+    }
+  }
+  return std::ranges::any_of(spellings, [&](const std::string& spelling) {
+    return std::ranges::any_of(breaks, [&](size_t start) {
+      return breaks.contains(start + spelling.size()) &&
+             letters.compare(start, spelling.size(), spelling) == 0;
+    });
+  });
 }
 
 bool names_a_class(std::string_view name) {
   static const std::set<std::string> vague{
-      "",          "background", "class", "fill",     "masked",     "missing",
-      "na",        "nan",        "none",  "null",     "outside",    "unclassified",
-      "undefined", "unknown",    "value", "unmapped", "notobserved"};
+      "",     "background", "class",   "fill",         "masked",    "missing", "na",    "nan",
+      "none", "null",       "outside", "unclassified", "undefined", "unknown", "value", "unmapped"};
   return !names_no_data(name) && !vague.contains(letters_of(name));
 }
 
@@ -222,7 +251,14 @@ const std::vector<KnownLegend>& known_legends() {
   return all;
 }
 
-bool is_sea_of_a_product(double value, std::span<const double> land) {
+bool is_class_of_a_product(double value, std::span<const double> others) {
+  if (others.empty() || std::ranges::equal(others, std::array{1, 2, 3})) return false;
+  // Only codes above 100 tell a class 200 from a fill of 200 round WorldCover's.
+  if (value == 200 && others.back() <= 100) return false;
+  static const std::array sparse{worldcover(), nlcd(), corine(), cci()};
+  for (const Legend& legend : sparse) {
+    if (has_all(legend, others) && has_all(legend, {&value, 1})) return true;
+  }
   using Codes = std::set<double>;
   const auto codes_of = [](const Legend& legend) {
     Codes codes;
@@ -235,11 +271,7 @@ bool is_sea_of_a_product(double value, std::span<const double> land) {
     return codes;
   };
   static const std::vector<std::pair<Codes, Codes>> seas_and_classes{
-      {{80}, codes_of(worldcover())},
-      {{11}, codes_of(nlcd())},
-      {{523}, codes_of(corine())},
       {{44}, up_to(44)},  // CORINE's other numbering.
-      {{210}, codes_of(cci())},
       {{26, 33}, codes_of(mapbiomas())},
       {{17}, up_to(17)},  // MODIS's IGBP classes, and local climate zones.
       {{18}, up_to(19)},  // The North American Land Change Monitoring System.
@@ -248,24 +280,43 @@ bool is_sea_of_a_product(double value, std::span<const double> land) {
                113, 114, 115, 116, 121, 122, 123, 124, 125, 126}},
   };
   return std::ranges::any_of(seas_and_classes, [&](const auto& product) {
-    return product.first.contains(value) &&
-           std::ranges::all_of(land, [&](double each) { return product.second.contains(each); });
+    return product.first.contains(value) && others.size() >= 2 &&
+           std::ranges::all_of(others, [&](double each) { return product.second.contains(each); });
   });
 }
 
-// A few classes, or a short run such as 1 to 5, would fit by chance.
-std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes) {
-  if (classes.size() < 4 || *classes.rbegin() - *classes.begin() < 7) return {};
-  std::vector<const KnownLegend*> fitting;
+bool is_lacked_by_a_product(double value, std::span<const double> others) {
+  if (others.size() < 2 || others.back() <= 10) return false;
+  const double end_of_a_count = std::max(20.0, 1.25 * static_cast<double>(others.size()));
+  if (others.front() <= 2 && others.back() <= end_of_a_count) return false;
+  // Two small codes fit by chance, and people number three classes 0, 50 and 100.
+  const bool are_round = others.back() == 2 * others.front() && std::fmod(others.back(), 10) == 0;
+  if (others.size() == 2 && (others.back() <= 13 || are_round)) return false;
+  bool is_lacked = false;
   for (const KnownLegend& known : known_legends()) {
-    const auto is_known = [&](Code code) { return known.legend.contains(code); };
-    if (classes.size() >= known.legend.size() / 8 && std::ranges::all_of(classes, is_known)) {
-      fitting.push_back(&known);
-    }
+    if (!has_all(known.legend, others)) continue;
+    if (has_all(known.legend, {&value, 1})) return false;
+    is_lacked = true;
   }
-  std::ranges::stable_sort(fitting, {},
-                           [](const KnownLegend* each) { return each->legend.size(); });
-  return fitting;
+  return is_lacked;
+}
+
+std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes) {
+  if (classes.size() < 4) return {};
+  const std::vector<double> codes(classes.begin(), classes.end());
+  const auto is_uneven = [&](double a, double b) { return b - a != codes[1] - codes[0]; };
+  // Percentages rise in even steps.
+  if (std::ranges::adjacent_find(codes, is_uneven) == codes.end()) return {};
+  const KnownLegend* best = nullptr;
+  for (const KnownLegend& known : known_legends()) {
+    const Legend& legend = known.legend;
+    if (!has_all(legend, codes)) continue;
+    // That of drawing only its codes from all numbers up to the highest class.
+    const auto own = std::distance(legend.begin(), legend.upper_bound(*classes.rbegin()));
+    const double chance = std::pow(static_cast<double>(own) / codes.back(), codes.size());
+    if (chance < 0.02 && (best == nullptr || legend.size() < best->legend.size())) best = &known;
+  }
+  return best == nullptr ? std::vector<const KnownLegend*>() : std::vector{best};
 }
 
 }  // namespace patchcensus

@@ -17,17 +17,21 @@ struct KnownLegend {
 
 [[nodiscard]] const std::vector<KnownLegend>& known_legends();
 
-// Whether a legend's name for a value says that it is no-data, as "No data" and "NODATA" do.
+// Whether a legend's name for a value says that it is no-data, as "NODATA", "Clouds/No Data" and
+// "Not observed" do.
 [[nodiscard]] bool names_no_data(std::string_view name);
 
 // Whether it says that the value is land cover, unlike those, "Unclassified" or a bare number.
 [[nodiscard]] bool names_a_class(std::string_view name);
 
-// Whether a common product has that code for its sea, and all of `land` among its other classes.
-// No code counts that is a usual fill too, as 0 and 255 are.
-[[nodiscard]] bool is_sea_of_a_product(double value, std::span<const double> land);
+// Whether a common product has all of `others`, and `value` too. Anyone numbers classes from 1, so
+// in a product that does, only its sea counts. No code counts that is a usual fill, as 0 is.
+[[nodiscard]] bool is_class_of_a_product(double value, std::span<const double> others);
 
-// Those that a map with these classes may well follow, the likeliest first.
+// Whether a known product has all of `others`, which are no short count, and none has `value` too.
+[[nodiscard]] bool is_lacked_by_a_product(double value, std::span<const double> others);
+
+// The one that a map with these classes follows, unless they could well fit it by chance.
 [[nodiscard]] std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes);
 
 }  // namespace patchcensus

@@ -64,29 +64,16 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
   return is_upload ? source->uniform_code(rect).has_value() : source->is_gap(rect);
 }
 
-struct Answer {
-  PackList packs;
-
-  // Some leaves that seem to hold fill. Only the classes of the whole map can settle that.
-  std::vector<Rect> in_doubt;
-};
-
-constexpr size_t most_leaves_in_doubt = 8;
-
-Result<Answer> decode_answer(std::string_view bytes) {
+Result<PackList> decode_answer(std::string_view bytes) {
   Reader in(bytes);
-  Answer answer{read_pack_list(in)};
-  while (in.ok() && !in.at_end()) answer.in_doubt.push_back(read_rect(in));
-  if (in.finished()) return answer;
+  PackList packs = read_pack_list(in);
+  if (in.finished()) return packs;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
 
-Product product_of(const Answer& answer) {
+Product product_of(const PackList& packs) {
   Writer out;
-  write(out, answer.packs);
-  const size_t count = std::min(answer.in_doubt.size(), most_leaves_in_doubt);
-  for (size_t i = 0; i < count; ++i)
-    write(out, answer.in_doubt[i * answer.in_doubt.size() / count]);
+  write(out, packs);
   return {out.take()};
 }
 
@@ -125,7 +112,7 @@ class Import final : public Workload {
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     // The leaf with the map's first cell takes the sample, since only workers read cells.
-    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill({}, {}));
+    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill({}));
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
     to.before_storing = [&](uint64_t bytes) -> Result<> {
@@ -135,33 +122,26 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
-    const Result<> verdict = ask_about_fill(packs.classes, rect);
-    if (!verdict && verdict.error().problem != Problem::bad_input) return fail(verdict.error());
-    Product product = product_of({packs, verdict ? std::vector<Rect>() : std::vector{rect}});
+    Product product = product_of(packs);
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    Answer all;
+    PackList all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(const Answer part, decode_answer(answer));
-      TRY(all.packs.add(part.packs));
-      std::ranges::copy(part.in_doubt, std::back_inserter(all.in_doubt));
+      TRY_ASSIGN(const PackList part, decode_answer(answer));
+      TRY(all.add(part));
     }
     return product_of(all);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(Answer whole, decode_answer(answer));
-    PackList& all = whole.packs;
+    TRY_ASSIGN(PackList all, decode_answer(answer));
     TRY(source_->check_unchanged());
-    if (terms_ && all.classes.empty())
-      TRY(FillQuestion(*terms_, source_->info()).refuse_empty_map());
-    whole.in_doubt.push_back(source_->info().rect());
-    for (const Rect& area : whole.in_doubt)
-      TRY(ask_about_fill(all.classes, intersect(area, source_->info().rect())));
+    if (terms_ && all.classes.empty()) TRY(terms_->refuse_empty_map());
+    TRY(ask_about_fill(all.classes));
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
@@ -172,20 +152,14 @@ class Import final : public Workload {
   }
 
  private:
-  // With the classes that a leaf has met in `area`, since the sample may have missed some.
-  [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes, const Rect& area) const {
+  // As `run` does: by the sample, and then with the classes that have been met.
+  [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes) const {
     if (!terms_) return {};
-    const FillQuestion question(*terms_, source_->info());
-    if (!area.empty() && question.suspects_in(tally_of(classes)).empty()) {
-      return question.ask(tally_of(classes), [](double /*value*/) { return Lie(); });
-    }
-    std::unique_lock lock(sample_mutex_);
-    if (!inquiry_) {
-      TRY_ASSIGN(inquiry_, FillInquiry::begin(source_, question));
-    }
-    FillInquiry own = *inquiry_;
-    lock.unlock();
-    return own.conclude(question, tally_of(classes), area);
+    TRY_ASSIGN(FillInquiry inquiry, FillInquiry::begin(source_));
+    TRY(inquiry.ask(*terms_, source_->info()));
+    ValueTally met;
+    for (const Code code : classes) met.add(code, 1);
+    return classes.empty() ? Result<>() : inquiry.ask(*terms_, source_->info(), met);
   }
 
   [[nodiscard]] MapDestination destination() const {
@@ -202,8 +176,6 @@ class Import final : public Workload {
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   std::optional<FillTerms> terms_;
-  mutable std::mutex sample_mutex_;
-  mutable std::optional<FillInquiry> inquiry_;
 };
 
 }  // namespace

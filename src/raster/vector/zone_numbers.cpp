@@ -55,7 +55,8 @@ Result<ZoneNumbers> ZoneNumbers::open(GDALDatasetH raster, const std::string& pa
     RasterOptions options = lowest;
     options.reclass = reclass;
     options.on_values = std::move(sink);
-    if (!reclass.others) options.code_of = nullptr;  // The sample has rules of its own.
+    if (!reclass.others || !reclass.ranges.empty())
+      options.code_of = nullptr;  // The sample has rules of its own.
     return open_files(path, options);
   };
   const FillTerms terms{.fill = zones.options_.fill,
