@@ -16,7 +16,7 @@ We rebuilt the set from its description, so this is no independent test. The rul
 | Sound, but refused | 330 | 18 | 27 | 24 |
 | Padded, but counted | 290 | 117 | 45 | 24 |
 
-**Tests.** tests/cli/test_fill_or_sea.py.
+**Tests.** tests/cli/test_padding.py.
 
 **Cost.** A suspect in two corners takes four more reads of up to 256 cells, and about 15 for each side that it fills. A drawn coast that is straight, and whose sea leaves a gap, needs `--fill none`.
 Padding of 5 or 6 round an uncropped clip of 1, 2 and 3 is counted, as 4 always was.
@@ -28,6 +28,6 @@ The rest is 0 beside tree cover, and margins beside land that is too small or to
 
 **I227: sound maps that are asked about.** Nearly all are land in a sea of 0, or of a code that stands apart. They have the very cells of a padded clip, so no rule on the cells can spare one and catch the other. [Nor can a name](bug-r303-named-sea.md).
 
-Both have tests in `tests/regressions/test_fill_like_a_class.py`, which are expected to fail.
+[The rim and the hull](fill.md#the-rim-and-the-hull) has since settled both.
 
 A second look found no rule left for I226 that spares every sound map. Each of its test's files has nothing but cells and a georeference, and is also the file of a sound map: a square island, or woods in open country.

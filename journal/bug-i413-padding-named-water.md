@@ -8,6 +8,6 @@ Found by the independent test of the fixes to inputs. A fix of [R303](bug-r303-n
 
 **Fix.** That fix is undone, so no user's name settles the question.
 
-**Test.** `test_padding_in_the_code_of_a_legends_water_*` in tests/cli/test_fill_or_sea.py.
+**Test.** `test_padding_in_the_code_of_a_legends_water_*` in tests/cli/test_padding.py.
 
 **Cost.** R303 is open again.

@@ -82,7 +82,7 @@ std::map<double, Lie> FillInquiry::lies(const FillTerms& terms, const MapInfo& m
     if (!is_likely && (!suspect.stands_out() || (code == background_code && !told_apart_.empty())))
       continue;
     Lie& lie = found[value] = sample_.lie_of(code, code);
-    if (!told_apart_.empty())
+    if (values_.cells().size() > told_apart_.size() && !told_apart_.empty())
       lie.other_starts = lie.other_cells;  // Amounts vary from cell to cell.
   }
   return found;
@@ -165,8 +165,13 @@ Result<> FillInquiry::ask(const FillTerms& terms, const MapInfo& map, const Valu
     }
   }
   std::map<double, Lie> lie_of = lies(terms, map);
+  std::vector<double> open;
   for (const auto& [value, cells] : values_.cells()) {
-    if (left_out_.contains(value)) continue;
+    if (!left_out_.contains(value)) open.push_back(value);
+  }
+  std::ranges::stable_partition(
+      open, [&](double value) { return FillSuspect(value, values_, terms, map).is_usual(); });
+  for (const double value : open) {
     const auto question =
         FillSuspect(value, values_, terms, map).question(lie_of[value], sample_.has_every_cell());
     if (!question) continue;

@@ -68,7 +68,8 @@ bool surrounds(const Lie& lie) {
 }
 
 bool lies_only_outside(const Lie& lie, bool is_usual) {
-  if (is_usual) return lie.inland <= 0.05 && (lie.of_rim >= 1.0 / 32 || lie.corners > 0);
+  if (is_usual)
+    return lie.inland <= 0.05 && (lie.corners > 0 || (lie.of_rim > 0 && lie.cells >= 256));
   return lie.inland <= 0.001 && lie.of_rim >= 1.0 / 8;
 }
 
@@ -166,7 +167,8 @@ bool FillSuspect::is_usual() const {
 }
 
 bool FillSuspect::stands_out() const {
-  return !is_answered() && (is_usual() || (gap_ > span_ / 2 && may_pad()));
+  return !is_answered() && (is_usual() || (gap_ > std::max(1.0, span_ / 2) && may_pad()) ||
+                            (is_among_amounts() && gap_ > span_ / 2));
 }
 
 bool FillSuspect::may_pad() const {
@@ -179,13 +181,14 @@ bool FillSuspect::may_pad() const {
 }
 
 bool FillSuspect::pads(const Lie& lie) const {
-  if (!may_pad()) return false;
+  // Among very many values, some lie on the rim alone by chance, but only with a few cells.
+  if (!may_pad() || lie.cells < (is_among_amounts() ? 64 : 2)) return false;
   // It is a product's water, so an island may lie in it.
   if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) {
     return lie.straight >= 0.15 || (surrounds(lie) && lie.is_cropped);
   }
   if (terms_.command_for && value_ == 0 && lie.of_rim < 0.3) return false;  // The first zone.
-  return lies_as_padding(lie, is_usual()) ||
+  return lies_as_padding(lie, stands_out()) ||
          (stands_out() && surrounds(lie) && (others_.size() >= 2 || lie.is_cropped));
 }
 
@@ -201,7 +204,9 @@ std::string FillSuspect::why_no_class(const Lie& lie, bool is_exact) const {
   if (const auto nodata = origin_of(value_, map_)) {
     return fmt::format("is what its no-data value {} becomes in cells of its type", *nodata);
   }
-  if (names_no_data(name_in(map_.legend, value_)) || names_no_data(name_in(terms_.chosen, value_)))
+  if (names_no_data(name_in(map_.legend, value_)) ||
+      (names_no_data(name_in(terms_.chosen, value_)) &&
+       !terms_.reclass.singles.contains(static_cast<Code>(value_))))
     return "is no-data by its name, but is not declared so";
   const char* const usual = "is usually no-data, but is not declared so";
   const bool is_huge = is_round_limit(value_) && (value_ < -9'999 || value_ >= INT16_MAX);
@@ -213,10 +218,13 @@ std::string FillSuspect::why_no_class(const Lie& lie, bool is_exact) const {
       return "looks like fill, since the legend has every other value of the map";
     }
   }
+  // A class is mixed with the others, so it reaches the rim, and has about as many patches.
+  const bool is_stray = lie.other_starts >= 2 * least_starts &&
+                        (lie.of_rim == 0 || 8 * lie.starts * others_.size() < lie.other_starts);
   // Where 0 is most of the map it means "none", as beside the years of a loss.
   const bool means_none = value_ == 0 && lie.of_cells >= 0.5;
   if ((value_ == 0 || is_marker(value_)) && !(means_none && others_.size() < 4) &&
-      is_lacked_by_a_product(value_, others_)) {
+      (is_stray || others_.size() > 2) && is_lacked_by_a_product(value_, others_)) {
     return usual;
   }
   bool is_far = is_among_amounts() && value_ != 0 &&
@@ -225,11 +233,8 @@ std::string FillSuspect::why_no_class(const Lie& lie, bool is_exact) const {
     is_far = (gap_ > span_ && others_.size() > 2 && !means_none) ||
              (!is_exact && lie.cells == 0 && gap_ > 0 && !is_among_amounts());
   } else if (is_marker(value_) && gap_ >= 25) {
-    // Scattered codes may well go on to 255, but a count or a percentage does not. And a class is
-    // mixed with the others, so it reaches the rim, and has about as many patches.
+    // Scattered codes may well go on to 255, but a count or a percentage does not.
     const auto count = static_cast<double>(others_.size());
-    const bool is_stray = lie.other_starts >= 2 * least_starts &&
-                          (lie.of_rim == 0 || 8 * lie.starts * others_.size() < lie.other_starts);
     is_far |= (is_round_limit(value_) && gap_ > span_ / 2 &&
                (is_among_amounts() || span_ <= 2 * count)) ||
               (is_round_limit(value_) && std::abs(value_) >= 999 && gap_ > 3 * span_) ||

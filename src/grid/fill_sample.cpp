@@ -50,12 +50,12 @@ Chain hull_of(const auto& fronts, uint64_t& straight) {
     chain.emplace_back(line, front.depth);
   }
   for (size_t i = 1; i < chain.size(); ++i) {
-    const auto is_on_it = [&](const auto& each) {
-      return each.second.follows_data &&
-             static_cast<double>(each.second.depth) < depth_at(chain, each.first) + 1;
+    const auto is_on_it = [&, a = chain[i - 1], b = chain[i]](const auto& each) {
+      const auto& [line, front] = each;
+      return front.follows_data && (front.depth - 1 - a.second) * (b.first - a.first) <
+                                       (b.second - a.second) * (line - a.first);
     };
-    straight = std::max<uint64_t>(straight, std::count_if(fronts.find(chain[i - 1].first),
-                                                          fronts.find(chain[i].first), is_on_it));
+    straight = std::max<uint64_t>(straight, std::ranges::count_if(fronts, is_on_it));
   }
   return chain;
 }
@@ -124,18 +124,17 @@ Result<> FillSample::trace(Code code, const CellSource& map) {
       while (step < steps && is_blank(at(step))) ++step;
       if (step == 0 || step == steps) continue;
       Rect outer = at(step - 1).rect;
-      Square inner = at(step);
-      while (std::abs(inner.rect.col - outer.col + inner.rect.row - outer.row) > square_side / 2) {
-        const Rect middle{(outer.col + inner.rect.col) / 2, (outer.row + inner.rect.row) / 2,
-                          outer.cols, outer.rows};
-        TRY_ASSIGN(Square square, read(middle, map));
-        if (is_blank(square)) {
-          outer = middle;
-        } else {
-          inner = std::move(square);
-        }
+      Rect inner = at(step).rect;
+      while (std::abs(inner.col - outer.col + inner.row - outer.row) > square_side / 2) {
+        const Rect middle{(outer.col + inner.col) / 2, (outer.row + inner.row) / 2, outer.cols,
+                          outer.rows};
+        TRY_ASSIGN(const Square square, read(middle, map));
+        (is_blank(square) ? outer : inner) = middle;
       }
-      if (inner.rect != at(step).rect) squares_.push_back(std::move(inner));
+      // The land begins in its inner half, and a square further in shows more of a slanting edge.
+      (side < 2 ? inner.col : inner.row) += (side % 2 == 0 ? 1 : -1) * (square_side / 2 - 1);
+      TRY_ASSIGN(Square square, read(intersect(inner, map.info().rect()), map));
+      squares_.push_back(std::move(square));
     }
   }
   return {};

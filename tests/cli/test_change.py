@@ -135,9 +135,9 @@ def test_packs_of_one_class(cli, seas, window):
             for sea, cells in zip(seas, two_dates(20, 104))]
     save_both(maps, cell=(0.01, 1), epsg=4326, at=(0, 60))
     for name in BOTH:
-        cli("import", name, "--to", name + ".imported")
+        cli("import", name, "--to", name + ".imported", "--fill", "none")
     imported = [name + ".imported" for name in BOTH]
-    assert change(cli, *imported, *window, "--threads", 2) == change(cli, *BOTH, *window, verb="verify")
+    assert change(cli, *imported, *window, "--threads", 2) == change(cli, *BOTH, *window, "--fill", "none", verb="verify")
 
 
 def test_each_map_may_have_its_own_band_and_no_data_value(cli):

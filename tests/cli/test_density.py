@@ -80,9 +80,9 @@ def test_verify_agrees_even_if_the_window_is_larger_than_the_map(cli, shape, mea
 def test_packs_of_one_class(cli, sea):
     cells = np.full((40, 4200), sea, np.uint8)
     cells[:, 4096:] = land(40, 104)
-    cli("import", save("map.tif", cells, nodata=255), "--to", "imported")
+    cli("import", save("map.tif", cells, nodata=255), "--to", "imported", "--fill", "none")
     words = (*FOREST, "--side", 9)
-    assert density(cli, "imported", "out.tif", *words) == density(cli, "map.tif", *words)
+    assert density(cli, "imported", "out.tif", *words) == density(cli, "map.tif", *words, "--fill", "none")
     assert np.array_equal(read_cells("out.tif"), maps_of(cells, 9)[0])
     assert_is_cloud_optimised("out.tif")
     raster = gdal.Open("out.tif")

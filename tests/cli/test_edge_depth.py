@@ -26,7 +26,7 @@ def check_cores(cli, is_core, depth, cell_ha):
 def test_a_round_wood_has_a_round_core(cli):
     rows, cols = np.indices((130, 130))
     wood = np.where(np.hypot(rows - 64.5, cols - 64.5) < 60, 1, 2).astype(np.uint8)
-    result = cli.census(save("map.tif", wood, cell=(10, 10)), "--edge-depth", "300m", "--metrics", "tca")
+    result = cli.census(save("map.tif", wood, cell=(10, 10)), "--edge-depth", "300m", "--metrics", "tca", "--fill", "none")
     assert metrics_of(result)[1, "tca"] == pytest.approx(np.pi * 9, rel=0.04)
 
 

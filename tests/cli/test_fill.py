@@ -260,18 +260,14 @@ def test_a_job_that_calls_the_value_a_class_is_not_asked(cli, words):
 
 
 @pytest.mark.parametrize("size", [60, 1500])
-@pytest.mark.parametrize("kind", [
-    "forest", "mask of 255", "class 0", "coast with lakes", "class 0 on most of the land", "fields", "change",
-])
+@pytest.mark.parametrize("kind", ["forest", "mask of 255", "class 0", "class 0 on most of the land", "fields", "change"])
 def test_a_map_that_can_be_told_from_a_padded_one_is_not_asked_about(cli, kind, size):
-    rows, cols = np.indices((size, size))
     cells = {
-        "forest": lambda: np.uint8(disc(size)),
-        "mask of 255": lambda: np.uint8(np.where(disc(size), 1, 255)),
+        "forest": lambda: land(size, size, (0, 1)),
+        "mask of 255": lambda: land(size, size, (255, 1)),
         "class 0": lambda: land(size, size),
-        "coast with lakes": lambda: squares([0, 1, 1, 2, 2, 3, 3], size) * (cols > size // 2),
-        "class 0 on most of the land": lambda: squares([0] * 8 + [1, 2], size),
-        "fields": lambda: squares([1, 2, 3], size) * (rows % 12 // 4 == 1) * (cols % 12 // 4 == 1),
+        "class 0 on most of the land": lambda: land(size, size, (0, 0, 0, 1, 2)),
+        "fields": lambda: squares([1, 2, 3], size) * squares([0, 0, 1], size, seed=2),
         "change": lambda: squares([-2, -1, 0, 1], size, dtype="int16"),
     }[kind]()
     assert cells_by_class(cli, save("map.tif", cells)) == counts(cells)

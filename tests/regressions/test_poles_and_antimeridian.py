@@ -36,15 +36,15 @@ def test_n1_a_world_map_with_a_belt_has_medians_on_one_machine(patchcensus_path,
     """On several threads, chance decides whether this map needs the second pass that fails."""
     plain, belt = worlds(patchcensus_path, tmp_path, 3600, 21600)
     census_of(plain, "--medians", "--threads", 1)  # The control.
-    assert census_of(belt, "--medians", "--threads", 1) == printed_result(attempt_json("verify", belt, "--medians"))
+    assert census_of(belt, "--medians", "--threads", 1, "--fill=none") == printed_result(attempt_json("verify", belt, "--medians", "--fill=none"))
 
 
 def test_n1_a_world_map_with_a_belt_has_medians_on_a_cluster(patchcensus_path, census_of, new_cluster, tmp_path):
     cluster = new_cluster("--control-nodes", 1)
     for path in worlds(patchcensus_path, tmp_path, 7200, 3600):  # The first is the control.
-        cluster.run("import", path, "--name", path.stem)
+        cluster.run("import", path, "--name", path.stem, "--fill=none")
         done = cluster.run("submit", path.stem, "--medians", "--wait", "--format", "json", check=False)
-        assert printed_result(done) == census_of(path, "--medians"), path.stem
+        assert printed_result(done) == census_of(path, "--medians", "--fill=none"), path.stem
 
 
 HALF_OF_MERCATOR_M = 20037508.342789244
