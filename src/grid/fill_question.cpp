@@ -63,21 +63,19 @@ bool is_of_a_product(const Legend& legend) {
   });
 }
 
-bool surrounds(const Lie& lie) {
-  return (lie.of_rim >= 0.8 || lie.corners == 4) && lie.beyond_hull >= 0.1 && lie.other_cells >= 32;
-}
-
-bool lies_only_outside(const Lie& lie, bool is_usual) {
-  if (is_usual)
-    return lie.inland <= 0.05 && (lie.corners > 0 || (lie.of_rim > 0 && lie.cells >= 256));
-  return lie.inland <= 0.001 && lie.of_rim >= 1.0 / 8;
+bool surrounds(const Lie& lie, bool is_usual) {
+  return (lie.of_rim >= 0.8 || (is_usual && lie.corners == 4)) && lie.beyond_hull >= 0.1 &&
+         lie.other_cells >= 32;
 }
 
 }  // namespace
 
 bool lies_as_padding(const Lie& lie, bool is_usual) {
-  return lie.other_starts >= least_starts &&
-         (surrounds(lie) || lie.straight >= 0.15 || lies_only_outside(lie, is_usual));
+  if (lie.other_starts < least_starts) return false;
+  if (surrounds(lie, is_usual) || lie.straight >= 0.15) return true;
+  if (!is_usual) return lie.inland <= 0.001 && lie.of_rim >= 1.0 / 8 && lie.cells >= 256;
+  return lie.beyond_hull >= 0.15 || lie.level >= 0.15 ||
+         (lie.inland <= 0.05 && (lie.corners > 0 || (lie.of_rim > 0 && lie.cells >= 256)));
 }
 
 Error FillTerms::question(std::string_view finding, std::string_view answer) const {
@@ -185,11 +183,11 @@ bool FillSuspect::pads(const Lie& lie) const {
   if (!may_pad() || lie.cells < (is_among_amounts() ? 64 : 2)) return false;
   // It is a product's water, so an island may lie in it.
   if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) {
-    return lie.straight >= 0.15 || (surrounds(lie) && lie.is_cropped);
+    return lie.straight >= 0.15 || (surrounds(lie, true) && lie.is_cropped);
   }
   if (terms_.command_for && value_ == 0 && lie.of_rim < 0.3) return false;  // The first zone.
   return lies_as_padding(lie, stands_out()) ||
-         (stands_out() && surrounds(lie) && (others_.size() >= 2 || lie.is_cropped));
+         (stands_out() && surrounds(lie, true) && (others_.size() >= 2 || lie.is_cropped));
 }
 
 bool FillSuspect::is_in_doubt(const Lie& lie) const {
@@ -231,7 +229,8 @@ std::string FillSuspect::why_no_class(const Lie& lie, bool is_exact) const {
                 (gap_ > 10 * span_ || (gap_ > span_ / 2 && lie.of_cells > 0.01));
   if (value_ == 0) {
     is_far = (gap_ > span_ && others_.size() > 2 && !means_none) ||
-             (!is_exact && lie.cells == 0 && gap_ > 0 && !is_among_amounts());
+             (!is_exact && lie.cells == 0 && lie.other_starts >= least_starts && gap_ > 0 &&
+              !is_among_amounts());
   } else if (is_marker(value_) && gap_ >= 25) {
     // Scattered codes may well go on to 255, but a count or a percentage does not.
     const auto count = static_cast<double>(others_.size());

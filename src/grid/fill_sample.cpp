@@ -204,9 +204,15 @@ Lie FillSample::lie_of(Code low, Code high) const {
   std::array<Fronts, 4> land;
   std::array<Chain, 4> hull;
   uint64_t straight = 0;
+  uint64_t level = 0;
   for (int side = 0; side < 4; ++side) {
     land[side] = fronts(side, low, high);
     hull[side] = hull_of(land[side], straight);
+    std::map<int64_t, uint64_t> at_depth;
+    for (const auto& [line, front] : land[side]) {
+      // A class's patches on the rim often end a few cells in.
+      if (front.follows_data && front.depth >= 8) level = std::max(level, ++at_depth[front.depth]);
+    }
     // A box is often rounded outwards by a cell, and a lattice misses where the land touches it.
     const int64_t slack = has_every_cell_ ? 2 : (side < 2 ? shape_.cols : shape_.rows) / 32;
     lie.is_cropped &= std::ranges::any_of(hull[side], [&](auto at) { return at.second < slack; });
@@ -249,9 +255,11 @@ Lie FillSample::lie_of(Code low, Code high) const {
   lie.beyond_hull = share(beyond, lie.cells + lie.other_cells);
   lie.inland = share(inland, lie.cells);
   // A class that meets a straight edge of no-data lies within the hull.
-  if (straight >= least_straight_cells && beyond >= straight) {
-    lie.straight = share(straight, shorter_side_);
-  }
+  const auto of_side = [&](uint64_t cells) {
+    return cells >= least_straight_cells && beyond >= cells ? share(cells, shorter_side_) : 0;
+  };
+  lie.straight = of_side(straight);
+  lie.level = of_side(level);
   return lie;
 }
 

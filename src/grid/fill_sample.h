@@ -23,6 +23,7 @@ struct Lie {
   double beyond_hull = 0;  // The share of the cells with data that the others' hull leaves out.
   double inland = 0;       // The share of its own cells that have others on all four sides.
   double straight = 0;     // The others' longest straight edge towards it, over the shorter side.
+  double level = 0;        // Likewise along a row or a column, where it may lie within the hull.
   int corners = 0;
   bool is_cropped = false;  // The others reach all four sides, unlike an island.
   uint64_t cells = 0;
