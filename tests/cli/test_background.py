@@ -55,7 +55,7 @@ def test_background_differs_from_no_data_only_by_the_landscapes_area(cli, verb, 
 )
 def test_cells_folds_and_chips_agree_with_verify(cli, job, place):
     cells = np.pad(some_land(130, 4200), ((0, 0), (0, 8192 + 100 - 4200)), constant_values=9)
-    cli("import", save("map.tif", cells, nodata=200, **place), "--to", "imported", "--for-regions")
+    cli("import", save("map.tif", cells, nodata=200, **place), "--to", "imported", "--for-regions", "--fill=none")
     job = *job, "--reclass", "9=background,3=background"
     expected = cli.census("map.tif", *job, verb="verify")
     for words in ("map.tif",), ("map.tif", "--tile", 37), ("imported",):

@@ -12,6 +12,7 @@ from scipy import ndimage
 
 FOREST = ("--forest", 1)
 LETTERS = {".": 0, "m": 1, "e": 3, "p": 5, "i": 9, "C": 17, "o": 100, "x": 129}
+AS_DRAWN = ("--nodata", 255, "--fill", "none")
 GLOBE = {"epsg": 4326, "at": (-180, 80), "nodata": 255}
 
 
@@ -71,7 +72,7 @@ def counts_of(result):
 def test_pictures(cli, picture):
     expected = np.array([[LETTERS[letter] for letter in row] for row in picture.split()])
     cells = np.select([expected == 129, np.isin(expected, (0, 100))], [255, 0], 1).astype(np.uint8)
-    assert np.array_equal(verified(cli, save("map.tif", cells, nodata=255), *FOREST, "--tile", 2)[1], expected)
+    assert np.array_equal(verified(cli, save("map.tif", cells, nodata=255), *FOREST, "--tile", 2, "--fill=none")[1], expected)
 
 
 @pytest.mark.parametrize("width, connectivity", [(1, 8), (1, 4), (4, 8)])
@@ -115,7 +116,7 @@ def test_verify_agrees_even_if_tiles_are_narrower_than_the_edge(cli, shape, widt
 def test_the_widest_edge(cli):
     y, x = np.mgrid[-550:550, -550:550]
     cells = ((np.hypot(x, y) > 150) | (np.hypot(x, y) < 120)) & (np.abs(x + y) < 800)
-    morphology(cli, save("map.tif", cells.astype(np.uint8)), "out.tif", *FOREST, "--edge-width", "3km")
+    morphology(cli, save("map.tif", cells.astype(np.uint8)), "out.tif", *FOREST, "--edge-width", "3km", "--fill=none")
     assert np.array_equal(read_cells("out.tif"), morphology_map(cells, np.ones_like(cells), 100)[0])
 
 
@@ -124,10 +125,10 @@ def test_packs_of_one_class_are_not_read_and_can_still_lie_in_a_hole(cli, lake, 
     cells = np.full((8196, 8196), lake, np.uint8)
     cells[4000:4002, 4000:] = cells[4000:, 4000:4002] = cells[-2:, 4000:] = 1
     cells[4000:, -2:] = shore
-    cli("import", save("map.tif", cells, nodata=255), "--to", "imported")
+    cli("import", save("map.tif", cells, nodata=255), "--to", "imported", *AS_DRAWN)
     window = ("--window", "4000,4000,4196,4196")
     result = morphology(cli, "imported", "out.tif", *FOREST, *window)
-    assert result == morphology(cli, "map.tif", *FOREST, *window)
+    assert result == morphology(cli, "map.tif", *FOREST, *window, *AS_DRAWN)
     assert np.all(read_cells("out.tif")[2:-2, 2:-2] == value)
 
 
@@ -159,12 +160,12 @@ def test_a_belt_between_two_cores_that_circle_the_globe_is_a_hole_in_the_norther
 def test_a_real_map_has_the_classes_of_mspa(cli, samples, width, connectivity, counts):
     """In a frame of background, since the two differ at a map's border."""
     cells = np.pad(np.isin(read_cells(samples / "clc.tif"), (23, 24, 25)), 30).astype(np.uint8)
-    result = morphology(cli, save("map.tif", cells), *FOREST, "--edge-width", width, "--connectivity", connectivity)
+    result = morphology(cli, save("map.tif", cells), *FOREST, "--edge-width", width, "--connectivity", connectivity, "--fill=none")
     assert list(counts_of(result).values())[:6] == counts
 
 
 def test_the_map_lies_on_its_source_and_has_a_style(cli):
-    morphology(cli, save("map.tif", woods(30, 30), 255), "out.tif", *FOREST)
+    morphology(cli, save("map.tif", woods(30, 30), 255), "out.tif", *FOREST, "--fill=none")
     source, made = gdal.Open("map.tif"), gdal.Open("out.tif")
     assert made.GetGeoTransform() == source.GetGeoTransform()
     assert made.GetRasterBand(1).GetNoDataValue() == 129

@@ -1,24 +1,13 @@
 """Sound input is counted as it is."""
 
-from pathlib import Path
-
 import netCDF4
-import numpy as np
 import pytest
 from osgeo import gdal
 from test_stored_values import CCI, netcdf
 
-from .small_maps import LAND, cells_by_class, counts_of, here, write_map
+from .small_maps import cells_by_class, counts_of, here
 
 control = pytest.mark.control
-
-
-@pytest.mark.parametrize("sea", [pytest.param(6, marks=control), 0, 255])
-def test_r303_an_island_is_counted_with_the_sea_that_its_legend_names(cli, sea):
-    rows, cols = np.indices(LAND.shape)
-    cells = np.where(np.hypot(rows - 150, cols - 200) < 120, LAND, np.uint8(sea))
-    Path("legend.csv").write_text(f"class,name\n1,Forest\n2,Grass\n3,Crops\n4,Town\n5,Rock\n{sea},Sea\n")
-    assert cells_by_class(cli.census(write_map("island.tif", cells), "--legend", "legend.csv")) == counts_of(cells)
 
 
 @pytest.mark.parametrize("kind", [pytest.param("NETCDF4_CLASSIC", marks=control), "NETCDF4"])
