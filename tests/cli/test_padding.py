@@ -19,6 +19,8 @@ def inside_of(shape, size):
         "frame": lambda: np.maximum(abs(x - 0.5), abs(y - 0.5)) < 0.48,
         "margin": lambda: x > 0.3,
         "corner": lambda: x + 0.7 * y > 0.5,
+        "notch": lambda: (x > 0.4) | (y > 0.3),
+        "border": lambda: x > 0.4 + 0.1 * np.sin(30 * y),
     }[shape]()
 
 
@@ -42,7 +44,7 @@ def cells_of_region(cli, *words):
 
 
 @pytest.mark.parametrize("size", SIZES)
-@pytest.mark.parametrize("shape", ["disc", "island", "frame", "margin", "corner"])
+@pytest.mark.parametrize("shape", ["disc", "island", "frame", "margin", "corner", "notch", "border"])
 @pytest.mark.parametrize("classes, fill", [([0, 1], 0), ([0, 1, 2], 0), ([0, 1, 2], 3), ([1, 2, 3], 44)])
 def test_i226_padding_that_looks_like_a_class_is_asked_about(cli, classes, fill, shape, size):
     save("map.tif", within(inside_of(shape, size), classes, fill))
@@ -63,6 +65,12 @@ def test_an_island_in_ones_own_codes_is_asked_about_once(cli, sea):
     check_is_asked(cli, cells, sea)
     cli("import", "map.tif", "--to", "imported", "--fill", "none")
     assert cells_by_class(cli, "imported") == counts(cells)
+
+
+@pytest.mark.parametrize("sea", [0, 6, 255])
+def test_an_island_is_asked_about_though_ones_own_legend_names_its_sea(cli, sea):
+    Path("legend.csv").write_text(f"class,name\n1,Forest\n2,Grass\n3,Crops\n{sea},Sea\n")
+    check_is_asked(cli, within(inside_of("island", 120), [1, 2, 3], sea), sea, "--legend", "legend.csv")
 
 
 @pytest.mark.parametrize("size", [100, 700])

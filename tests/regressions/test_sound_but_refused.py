@@ -1,11 +1,14 @@
 """Sound input is counted as it is."""
 
+from pathlib import Path
+
 import netCDF4
+import numpy as np
 import pytest
 from osgeo import gdal
 from test_stored_values import CCI, netcdf
 
-from .small_maps import cells_by_class, counts_of, here
+from .small_maps import LAND, cells_by_class, counts_of, here, write_map
 
 control = pytest.mark.control
 
