@@ -254,9 +254,11 @@ Lie FillSample::lie_of(Code low, Code high) const {
   lie.of_cells = share(lie.cells, lie.cells + lie.other_cells);
   lie.beyond_hull = share(beyond, lie.cells + lie.other_cells);
   lie.inland = share(inland, lie.cells);
-  // A class that meets a straight edge of no-data lies within the hull.
+  // A class may line up with the rim, or with a straight edge of no-data, but then lies within the
+  // hull.
   const auto of_side = [&](uint64_t cells) {
-    return cells >= least_straight_cells && beyond >= cells ? share(cells, shorter_side_) : 0;
+    const bool is_cut_off = beyond >= cells && (lie.inland <= 0.05 || lie.beyond_hull >= 0.02);
+    return cells >= least_straight_cells && is_cut_off ? share(cells, shorter_side_) : 0;
   };
   lie.straight = of_side(straight);
   lie.level = of_side(level);
