@@ -12,12 +12,13 @@ double share(uint64_t part, uint64_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(whole, 1));
 }
 
-// The start and the length of each square along a side.
-std::vector<std::pair<int64_t, int64_t>> stretches_of(int64_t side, int across) {
-  if (across == 1 || side <= across * square_side) return {{0, side}};
+// The start and the length of each square along a side. Those that would touch may be joined.
+std::vector<std::pair<int64_t, int64_t>> stretches_of(int64_t side, int64_t across, bool joins) {
+  if (side <= (joins ? across : 1) * square_side) return {{0, side}};
+  across = std::min(across, divide_up(side, square_side));
   std::vector<std::pair<int64_t, int64_t>> stretches;
   stretches.reserve(across);
-  for (int i = 0; i < across; ++i) {
+  for (int64_t i = 0; i < across; ++i) {
     stretches.emplace_back(i * (side - square_side) / (across - 1), square_side);
   }
   return stretches;
@@ -64,11 +65,13 @@ Chain hull_of(const auto& fronts, uint64_t& straight) {
 
 Result<FillSample> FillSample::of(const CellSource& map, int across) {
   const bool is_small = map.info().rect().cell_count() <= small_map_cells;
-  for (int count = is_small ? 1 : across;; count = across) {
+  // If a read fails, single squares lose the least.
+  for (bool joins = true;; joins = false) {
+    const int64_t count = is_small && joins ? max_side_cells : across;
     FillSample sample;
     sample.shape_ = map.info().shape;
-    const auto cols = stretches_of(sample.shape_.cols, count);
-    const auto rows = stretches_of(sample.shape_.rows, count);
+    const auto cols = stretches_of(sample.shape_.cols, count, joins);
+    const auto rows = stretches_of(sample.shape_.rows, count, joins);
     sample.lattice_ = {std::ssize(cols), std::ssize(rows)};
     sample.shorter_side_ =
         std::min(std::ssize(cols) * cols[0].second, std::ssize(rows) * rows[0].second);
@@ -78,7 +81,8 @@ Result<FillSample> FillSample::of(const CellSource& map, int across) {
       }
     }
     sample.has_every_cell_ = sample.squares_.size() == 1 && !sample.is_partial_;
-    if (sample.has_every_cell_ || count == across) return sample;
+    const bool has_joined = std::max(cols[0].second, rows[0].second) > square_side;
+    if (!sample.is_partial_ || !has_joined) return sample;
   }
 }
 

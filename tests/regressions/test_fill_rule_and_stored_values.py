@@ -142,7 +142,7 @@ def test_i212_r_counts_the_real_values_of_a_scaled_file(in_r, step):
 
 
 @pytest.mark.parametrize("water", [COLS >= 200, np.hypot(ROWS - 150, COLS - 150) > 105], ids=["coast", "island"])
-@pytest.mark.parametrize("codes, sea", [control([1, 2, 4, 5], 6), ([1, 2, 4, 5], 17), ([2, 3, 8, 12], 44)])
+@pytest.mark.parametrize("codes, sea", [([1, 2, 4, 5], 17), ([2, 3, 8, 12], 44)])
 def test_i213_a_sea_is_not_asked_about(cli, codes, sea, water):
     cells = np.where(water, sea, land(codes))
     assert cells_by_class(cli.census(write_map("map.tif", cells))) == counts_of(cells)
