@@ -167,8 +167,9 @@ bool FillSuspect::is_usual() const {
 }
 
 bool FillSuspect::stands_out() const {
-  return !is_answered() && (is_usual() || (gap_ > std::max(1.0, span_ / 2) && may_pad()) ||
-                            (is_among_amounts() && gap_ > span_ / 2));
+  if (is_answered()) return false;
+  if (is_usual() || is_among_amounts()) return is_usual() || gap_ > span_ / 2;
+  return others_.size() >= 2 && gap_ > std::max(1.0, span_ / 2) && may_pad();
 }
 
 bool FillSuspect::may_pad() const {
@@ -188,6 +189,9 @@ bool FillSuspect::pads(const Lie& lie) const {
     return lie.straight >= 0.15 || (surrounds(lie, true) && lie.is_cropped);
   }
   if (terms_.command_for && value_ == 0 && lie.of_rim < 0.3) return false;  // The first zone.
+  // Two classes that meet once, or the few patches of a small map, lie so by chance.
+  const bool is_plain = (others_.size() == 1 && lie.inland <= 0.05) || lie.other_cells < 1000;
+  if (is_plain && !stands_out() && lie.corners < 4) return false;
   return lies_as_padding(lie, stands_out()) ||
          (stands_out() && surrounds(lie, true) && (others_.size() >= 2 || lie.is_cropped));
 }

@@ -90,7 +90,7 @@ def test_packs_of_one_class(cli, sea):
         overview = raster.GetRasterBand(1).GetOverview(level).ReadAsArray()
         assert np.array_equal(overview, raster.ReadAsArray()[::step, ::step])
     by_square = density(cli, "imported", *words, "--grid", 3000)
-    assert by_square == density(cli, "map.tif", *words, "--grid", 3000)
+    assert by_square == density(cli, "map.tif", *words, "--grid", 3000, "--fill", "none")
 
 
 def test_windows_cross_the_antimeridian_and_the_summary_weighs_true_areas(cli):

@@ -17,7 +17,7 @@ def test_a_map_with_colours_keeps_its_codes(r_package, step, classes):
     write_map("land.tif", np.where(np.eye(100), 3, halves()).astype("uint8"))
     with rasterio.open("land.tif", "r+") as file:
         file.write_colormap(1, {3: (0, 0, 255), 21: (255, 0, 0), 41: (0, 255, 0)})
-    assert in_r(f'year <- stars::read_stars("land.tif"); unique(census({step}, metrics = "ca")$class)') == classes
+    assert in_r(f'year <- stars::read_stars("land.tif"); unique(census({step}, metrics = "ca", fill = "none")$class)') == classes
 
 
 def test_files_of_one_name_in_two_folders_are_two_layers(r_package):
