@@ -163,7 +163,9 @@ bool FillSuspect::is_foreign() const {
 
 bool FillSuspect::is_usual() const {
   if (is_among_amounts() && gap_ == 0) return value_ == 0 || value_ == -1 || is_round_limit(value_);
-  return value_ <= 0 || is_round_limit(value_) || is_foreign();
+  const bool is_lowest = others_.empty() || value_ < others_.front();
+  return value_ == 0 || value_ == -1 || (value_ < 0 && is_lowest) || is_round_limit(value_) ||
+         is_foreign();
 }
 
 bool FillSuspect::stands_out() const {

@@ -107,7 +107,7 @@ def test_a_map_without_gaps_is_asked_about_if_it_may_have_lost_those_of_a_clip_o
     inside, clipped = masked.rio.clip(park, drop=False), land.rio.clip(park, drop=False)
     warped = land.rio.reproject(3035)
     refilled = [each.copy(data=(each.values == 41).astype("uint8") + 1) for each in (clipped, warped)]
-    assert hectares(inside.fillna(2)) == hectares(masked.where(masked == holed.values[::-1], 2)) == 100
+    assert hectares(inside.fillna(2), fill="none") == hectares(masked.where(masked == holed.values[::-1], 2), fill="none") == 100
     for lost in land * 1000.0 + holed, masked == holed, inside.where(inside == 41, 2), *refilled:
         with pytest.raises(patchcensus.BadInput, match="nodata="):
             hectares(lost)
