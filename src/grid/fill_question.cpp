@@ -71,11 +71,18 @@ bool surrounds(const Lie& lie, bool is_usual) {
 }  // namespace
 
 bool lies_as_padding(const Lie& lie, bool is_usual) {
-  if (lie.other_starts < least_starts) return false;
+  if (lie.other_starts < least_starts) {
+    // A real map may have very few patches too, but a drawing is seldom large.
+    return lie.other_starts >= 2 && lie.cells + lie.other_cells > 5000 && lie.of_rim >= 0.99 &&
+           lie.beyond_hull >= 0.1;
+  }
   if (surrounds(lie, is_usual) || lie.straight >= 0.15) return true;
   // In a small map, a class often has its one or two patches on the rim.
   if (lie.other_cells < 2500 && lie.of_rim < 0.5) return false;
-  if (!is_usual) return lie.inland <= 0.001 && lie.of_rim >= 1.0 / 8 && lie.other_starts >= 64;
+  if (!is_usual) {
+    return lie.inland <= 0.01 && lie.of_rim >= 1.0 / 8 &&
+           (lie.other_starts >= 64 || lie.level >= 0.3);
+  }
   return lie.beyond_hull >= 0.15 || lie.level >= 0.15 ||
          (lie.inland <= 0.05 && (lie.corners > 0 || (lie.of_rim > 0 && lie.cells >= 256)));
 }
