@@ -314,7 +314,13 @@ std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes) 
     // That of drawing only its codes from all numbers up to the highest class.
     const auto own = std::distance(legend.begin(), legend.upper_bound(*classes.rbegin()));
     const double chance = std::pow(static_cast<double>(own) / codes.back(), codes.size());
-    if (chance < 0.02 && (best == nullptr || legend.size() < best->legend.size())) best = &known;
+    // Any count fits CORINE's numbers up to 44, so those need its villages, forests and waters, and
+    // gaps.
+    const bool is_corine = known.name == "corine" && classes.contains(2) && classes.contains(23) &&
+                           codes.back() >= 35 &&
+                           codes.back() > static_cast<double>(codes.size() + 8);
+    if ((chance < 0.02 || is_corine) && (best == nullptr || legend.size() < best->legend.size()))
+      best = &known;
   }
   return best == nullptr ? std::vector<const KnownLegend*>() : std::vector{best};
 }

@@ -138,7 +138,7 @@ def test_the_map_that_morphology_makes_is_not_asked_about(cli, samples):
 
 @pytest.mark.parametrize("classes, products", [
     ([10, 30, 40, 50, 80], ["worldcover"]), ([11, 21, 41, 42, 81], ["nlcd"]), ([112, 211, 311, 512], ["corine"]),
-    ([1, 2, 5, 6, 8, 10, 14, 15, 16, 17, 18], []), (range(9), []), ([20, 40, 60, 80, 100], []), ([3, 4, 5, 12], []),
+    ([2, 3, 12, 18, 23, 24, 41], ["corine"]), ([1, 2, 5, 6, 8, 10, 14, 15, 16, 17, 18], []), (range(9), []), ([20, 40, 60, 80, 100], []), ([3, 4, 5, 12], []),
 ])
 def test_only_codes_that_cannot_fit_by_chance_are_taken_for_a_products(cli, classes, products):
     result = json.loads(cli.attempt("run", save("map.tif", land(90, 90, list(classes), dtype=np.uint16)), "--format", "json").stdout)
