@@ -40,6 +40,6 @@
 \examples{
 if (nzchar(find_program()) && requireNamespace("terra")) {
   land <- terra::rast(volcano \%/\% 20, crs = "EPSG:2193", extent = terra::ext(0, 610, 0, 870))
-  census(land, metrics = c("np", "ed"), reclass = c("4" = 5, "9" = NA))
+  census(land, metrics = c("np", "ed"), reclass = c("4" = 5, "9" = NA), fill = "none")
 }
 }

@@ -64,7 +64,7 @@ test("W711: a frozen control node is out of reach until it wakes", async ({ page
 });
 
 test("W711: a census on a frozen node says so, and comes once it wakes", async ({ page, own }) => {
-  addMap(own, "patchy", patchy);
+  addMap(own, "patchy", patchy, "--fill=none");
   await own.signIn(page, "maps/patchy");
   await shownResult(page);
   await whileFrozen(controlNodes(own)[0], async () => {
@@ -92,7 +92,7 @@ test("a window that is dragged through a restart ends with its own numbers", asy
   page,
   own,
 }) => {
-  addMap(own, "patchy", patchy);
+  addMap(own, "patchy", patchy, "--fill=none");
   await own.signIn(page, `${formOf("patchy", { window: [40, 40, 20, 20] })}&view=0,0,100,100`);
   await shownResult(page);
   await take(page, [0, 0]);
@@ -110,7 +110,7 @@ test("a window that is dragged through a restart ends with its own numbers", asy
 });
 
 test("W113: after a proxy's 502, the numbers come by themselves", async ({ page, cluster }) => {
-  addMap(cluster, "patchy", patchy);
+  addMap(cluster, "patchy", patchy, "--fill=none");
   let isAway = false;
   const proxy = createServer((asked, answer) => {
     if (isAway) return void answer.writeHead(502).end("<h1>Bad Gateway</h1>");
@@ -133,7 +133,12 @@ test("W113: after a proxy's 502, the numbers come by themselves", async ({ page,
     await expect(page.locator(".results").getByRole("alert")).toContainText("502");
     await expect(page.locator(".findings")).toHaveClass(/outdated/);
     isAway = false;
-    const words = [`${cluster.dir}/patchy.tif`, "--window=0,0,50,20", "--format=json"];
+    const words = [
+      `${cluster.dir}/patchy.tif`,
+      "--fill=none",
+      "--window=0,0,50,20",
+      "--format=json",
+    ];
     await expect(page.getByText(JSON.parse(cluster.run("verify", ...words)).digest)).toBeVisible();
   } finally {
     proxy.close();
