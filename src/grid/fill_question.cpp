@@ -187,7 +187,7 @@ bool FillSuspect::may_pad() const {
   if (others_.size() == 1 && (terms_.is_mask || terms_.command_for) && value_ == 0) return false;
   if (others_ == std::vector{0.0} && (terms_.is_mask || terms_.command_for)) return false;
   if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) return value_ == 0;
-  return is_foreign() || !is_class_of_a_product(value_, others_);
+  return is_foreign() || !is_water_of_a_product(value_, others_);
 }
 
 bool FillSuspect::pads(const Lie& lie) const {
@@ -196,6 +196,12 @@ bool FillSuspect::pads(const Lie& lie) const {
   // It is a product's water, so an island may lie in it.
   if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) {
     return lie.straight >= 0.15 || (surrounds(lie, true) && lie.is_cropped);
+  }
+  // A user's own codes may fit a product by chance, so its land is no padding only if it lies as a
+  // class may.
+  if (!is_foreign() && is_class_of_a_product(value_, others_)) {
+    return lie.other_starts >= least_starts && lie.inland <= 0.05 &&
+           (surrounds(lie, true) || lie.straight >= 0.15);
   }
   if (terms_.command_for && value_ == 0 && lie.of_rim < 0.3) return false;  // The first zone.
   // Two classes that meet once, or the few patches of a small map, lie so by chance.

@@ -273,8 +273,6 @@ bool is_class_of_a_product(double value, std::span<const double> others) {
   static const std::vector<std::pair<Codes, Codes>> seas_and_classes{
       {{44}, up_to(44)},  // CORINE's other numbering.
       {{26, 33}, codes_of(mapbiomas())},
-      {{17}, up_to(17)},  // MODIS's IGBP classes, and local climate zones.
-      {{18}, up_to(19)},  // The North American Land Change Monitoring System.
       // Copernicus Global Land Cover.
       {{200}, {20,  30,  40,  50,  60,  70,  80,  90,  100, 111, 112,
                113, 114, 115, 116, 121, 122, 123, 124, 125, 126}},
@@ -283,6 +281,14 @@ bool is_class_of_a_product(double value, std::span<const double> others) {
     return product.first.contains(value) && others.size() >= 2 &&
            std::ranges::all_of(others, [&](double each) { return product.second.contains(each); });
   });
+}
+
+bool is_water_of_a_product(double value, std::span<const double> others) {
+  constexpr std::array<double, 12> waters{11, 26, 33, 44, 80, 200, 210, 511, 512, 521, 522, 523};
+  if (value == 11 && !has_all(nlcd(), others)) return false;
+  if (value == 80 && !has_all(worldcover(), others)) return false;
+  if (value == 200 && has_all(cci(), others)) return false;
+  return std::ranges::count(waters, value) > 0 && is_class_of_a_product(value, others);
 }
 
 bool is_lacked_by_a_product(double value, std::span<const double> others) {

@@ -28,6 +28,9 @@ struct KnownLegend {
 // in a product that does, only its sea counts. No code counts that is a usual fill, as 0 is.
 [[nodiscard]] bool is_class_of_a_product(double value, std::span<const double> others);
 
+// Likewise, and it is that product's water.
+[[nodiscard]] bool is_water_of_a_product(double value, std::span<const double> others);
+
 // Whether a known product has all of `others`, which are no short count, and none has `value` too.
 [[nodiscard]] bool is_lacked_by_a_product(double value, std::span<const double> others);
 

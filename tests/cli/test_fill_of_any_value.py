@@ -68,7 +68,7 @@ def test_padding_that_leaves_a_gap_is_asked_about_round_a_clip_that_was_not_crop
 
 
 @pytest.mark.parametrize("size", [100, 700])
-@pytest.mark.parametrize("classes, sea", [([30, 50, 112, 126], 200), ([1, 5, 6], 18), ([3, 4, 5], 33)])
+@pytest.mark.parametrize("classes, sea", [([30, 50, 112, 126], 200), ([3, 4, 5], 33)])
 def test_a_products_sea_is_not_asked_about_unless_the_legend_lacks_it(cli, classes, sea, size):
     for is_land in np.indices((size, size))[1] > size / 3, np.pad(disc(size - 20), 10):
         cells = np.uint8(np.where(is_land, squares(classes, size), sea))

@@ -59,6 +59,12 @@ def test_a_straight_margin_is_asked_about(cli, classes, fill, size, width, turns
     check_is_asked(cli, within(np.rot90(np.indices((size, size))[1] >= width, turns), classes, fill), fill)
 
 
+@pytest.mark.parametrize("shape", ["disc", "margin"])
+@pytest.mark.parametrize("classes, fill", [([10, 20, 30], 100), ([10, 20, 60], 61), ([112, 231, 311], 211), (range(1, 17), 17)])
+def test_codes_that_fit_a_product_excuse_only_its_water(cli, classes, fill, shape):
+    check_is_asked(cli, np.where(inside_of(shape, 120), squares(classes, 120, dtype="int16"), fill).astype("int16"), fill)
+
+
 @pytest.mark.parametrize("sea", [0, 4, 20, 255])
 def test_an_island_in_ones_own_codes_is_asked_about_once(cli, sea):
     cells = within(inside_of("island", 120), [1, 2, 3], sea)

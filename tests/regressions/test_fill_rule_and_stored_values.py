@@ -142,7 +142,7 @@ def test_i212_r_counts_the_real_values_of_a_scaled_file(in_r, step):
 
 
 @pytest.mark.parametrize("water", [COLS >= 200, np.hypot(ROWS - 150, COLS - 150) > 105], ids=["coast", "island"])
-@pytest.mark.parametrize("codes, sea", [([1, 2, 4, 5], 17), ([2, 3, 8, 12], 44)])
+@pytest.mark.parametrize("codes, sea", [([10, 30, 40], 80), ([2, 3, 8, 12], 44)])
 def test_i213_a_sea_is_not_asked_about(cli, codes, sea, water):
     cells = np.where(water, sea, land(codes))
     assert cells_by_class(cli.census(write_map("map.tif", cells))) == counts_of(cells)
@@ -158,12 +158,6 @@ def test_i214_workers_import_a_map_that_run_takes(cli, shared_cluster, in_the_ea
     has_ended = start_import(shared_cluster, f"east{in_the_east}", Path("map.tif").read_bytes())
     assert any(has_ended() for _ in range(60))
     assert shared_cluster.request("GET", f"/v1/maps/east{in_the_east}").ok
-
-
-@pytest.mark.parametrize("codes", [control([112, 231, 311]), [112, 231, 242, 311, 312, 313]])
-def test_i215_arable_land_round_other_classes_of_corine_is_not_asked_about(cli, codes):
-    cells = np.where(np.hypot(ROWS - 150, COLS - 150) > 105, 211, land(codes))
-    assert cells_by_class(cli.census(write_map("map.tif", cells))) == counts_of(cells)
 
 
 @pytest.mark.parametrize("fill", [0, 77, 255])
