@@ -112,7 +112,7 @@ def crops_of(path: Path, sides: list[int], random: Random) -> Iterator[Cells]:
 
 
 def trials_of(path: Path, count: int, sides: list[int], shapes: list[str], random: Random) -> Iterator[Trial]:
-    for number, crop in zip(range(count), crops_of(path, sides, random)):
+    for number, crop in zip(range(count), crops_of(path, sides, random), strict=False):
         codes = list(PADDINGS)[number % len(PADDINGS)]
         cells = recoded(crop, codes, random)
         yield Trial(path.stem, codes, "sound", None, cells)
@@ -154,7 +154,7 @@ def main() -> None:
         for path in asked.maps:
             trials = list(trials_of(path, asked.crops, asked.sides, asked.shapes, random))
             verdicts = [pool.submit(is_wrong, each, asked.program, Path(folder, f"{i}.tif")) for i, each in enumerate(trials)]
-            for trial, verdict in zip(trials, verdicts):
+            for trial, verdict in zip(trials, verdicts, strict=True):
                 kind = "sound, but asked" if trial.padding is None else "clipped, but counted"
                 groups = ["all", f"codes {trial.codes}", f"map {trial.source}"]
                 if trial.padding is not None:

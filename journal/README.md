@@ -31,6 +31,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 |---|---|
 | [One rule for units](units.md) | Which guesses went, why a warp is no longer advised for a small distortion, and six misread values. |
 | [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
+| [Fill, and background](fill.md) | Undeclared padding is known by the rim and the hull of the other cells. Land that is in no patch. |
 | [Objects in Python and R](objects.md) | A verdict depends only on the object and its own file. The pairs of objects that nothing tells apart. |
 | [Many plots from Python and R](many-plots.md) | Shapes and results as columns, and files read by the program. |
 | [Small landscapes](small-landscapes.md) | A report as text, and true sizes inside the scan. |

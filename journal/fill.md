@@ -1,7 +1,8 @@
 # Fill, and background
 
 A clipped map that does not declare its padding gave wrong shares, with a warning at best.
-Now a sample of the map decides whether a usual value of fill lies only round the rim, and the map is then refused until `--fill` answers.
+Now a sample of the map decides whether a value lies round the other cells, and the map is then refused until `--fill` answers.
+[The rim and the hull](#the-rim-and-the-hull) is today's rule. The sections before it tell of the two that it replaced.
 Background is labeled like a class and taken out at the end, so it needed no change to the labelers, the indexes or the merge.
 
 ## The problem
@@ -90,3 +91,51 @@ every value was "missed by the sample", which had counted as a sign of clouds.
 
 **Cost.** Processor time on one thread, five runs in turns on a busy machine, before and after: 131 to 185 ms and 132 to 181 on 20 million cells of WorldCover, and 146 to 203 and 146 to 208 on NLCD.
 A threshold on 16 million random floats took 421 to 576 ms, and now takes 479 to 767, for the tally of their values.
+
+## The rim and the hull
+
+The rule of standing and lie trusted a value that looks like a class. So it counted 0 round a mask of 0 and 1, and 3 round 0, 1 and 2 (I226), and half of all the clips below.
+It also named products that a map did not follow. No rule can be both silent and right, because a clip and an island can be the same file. So the new one looks at the shape first, and asks when in doubt.
+
+`bench/fill_rule.py` cuts random crops of 80 to 1,080 cells a side from real maps. A crop keeps its codes, or its classes go at random into three groups or a mask. It is tried as it is, and padded outside one of 11 shapes.
+A clip counts as missed unless the question names its padding.
+
+### The options
+
+These were tried in NumPy on 1,280 crops of four maps (Augusta, Ecuador, São Tomé and Plum Island), with the first six shapes.
+
+| A value is asked about if | Clips missed | Sound crops asked about |
+|---|--:|--:|
+| It holds 4/5 of the rim, and the others' convex hull leaves out a tenth | 30% | 13.8% |
+| That, or it holds a whole side | 8.6% | 22.7% |
+| The hull leaves out a tenth, whatever the rim | 2.4% | 21.6% |
+| The first, or none of its cells has others on all four sides | 7.6% | 14.4% |
+| **The first, or the others end along a straight line** | **0.2%** | **14.2%** |
+
+The plain test misses only margins, cut corners and thin frames, and no coast is as straight as those. We took the last two rows together, since the fourth sees ragged borders.
+
+We then tried three maps and five shapes that had been kept apart (Rhode Island, CORINE and the forest in degrees). The rule **missed 21 of 298 clips**, and asked about 33 of 300 sound crops.
+Seventeen misses were notches and ragged borders, most of them in a 0 that is a class too. So for 0 and other usual values, a hull that leaves out 15% is now enough, and so is a level edge within the hull.
+An independent trial, on three further maps and real outlines, then found 25 misses in 400 clips, and 26 questions in 400 sound crops. In 19 misses, own codes such as 10, 20 and 30 happened to fit a product, which excused the padding.
+Now only a product's water is excused, and the seas of MODIS and NALCMS no longer are, since 17 and 18 merely count on.
+
+FIGURES
+
+### What went wrong on the way
+
+- Any run of first cells along the hull counted as straight. Random blocks line up with the rim by chance, and so does a pattern. The value must now lie beyond that line.
+- "Hardly occurs inland" is true of most classes in a map of 30 x 30 cells. It now needs 2,500 other cells, or half of the rim.
+- With one other value, every gap was "far", so both classes of a mask got the looser test.
+- Drawings of rectangles were exempt, but so were real clips with three or four patches. Only small ones still are.
+- On a lattice, a blank square beside a mixed one looks straight, coast or not. So only an edge within a square counts, and it is found by halving.
+
+We did not take the exact hull from the job's own reads. That is nearly free, but a window would see another hull, and the question would come at the end of a long import.
+
+### Regions
+
+Padding does no harm where no region holds it, so such a census waits with its question until the regions are placed. If there is one, the cells under the regions are read to see whether any has that value.
+Where the value is a class too, regions always hold some. They then count as the clip's outline if they keep 99% of the other cells, and the value no longer pads what they keep.
+
+### Cost
+
+COST
