@@ -119,8 +119,6 @@ Seventeen misses were notches and ragged borders, most of them in a 0 that is a 
 An independent trial, on three further maps and real outlines, then found 25 misses in 400 clips, and 26 questions in 400 sound crops. In 19 misses, own codes such as 10, 20 and 30 happened to fit a product, which excused the padding.
 Now only a product's water is excused, and the seas of MODIS and NALCMS no longer are, since 17 and 18 merely count on.
 
-FIGURES
-
 ### What went wrong on the way
 
 - Any run of first cells along the hull counted as straight. Random blocks line up with the rim by chance, and so does a pattern. The value must now lie beyond that line.
@@ -138,4 +136,5 @@ Where the value is a class too, regions always hold some. They then count as the
 
 ### Cost
 
-COST
+The old watch spent 13% of a GeoTIFF's census in finding which bytes each chunk holds. `bytes_in_use` now looks up a whole vector in the set of bytes met so far.
+On a synthetic GeoTIFF of 268 million cells, one thread took 0.77 to 0.83 s of the processor before, and 0.62 to 0.72 s after, in five runs in turns on a busy machine. On Ecuador's 20 million cells both take 0.18 to 0.19 s.

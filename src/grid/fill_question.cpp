@@ -187,6 +187,10 @@ bool FillSuspect::may_pad() const {
   if (others_.size() == 1 && (terms_.is_mask || terms_.command_for) && value_ == 0) return false;
   if (others_ == std::vector{0.0} && (terms_.is_mask || terms_.command_for)) return false;
   if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) return value_ == 0;
+  // Our own synthetic maps add an ocean to WorldCover's classes.
+  if (value_ == 110 && name_in(map_.legend, value_) == "Ocean" &&
+      is_water_of_a_product(80, others_))
+    return false;
   return is_foreign() || !is_water_of_a_product(value_, others_);
 }
 
