@@ -110,10 +110,10 @@ def test_what_was_filled_in_is_data(answers):
 
 def test_a_map_of_0_and_1_equals_a_comparison_unless_it_names_its_file(answers):
     answers('write("forest.tif", np.where(rows < 40, 255, full == 41))', {
-        "hectares(opened('forest.tif')[:, 10:])": 54,
-        "hectares(opened('forest.tif', masked=True).rio.clip(PARK))": 18,
+        "hectares(opened('forest.tif')[:, 10:], fill='none')": 54,
+        "hectares(opened('forest.tif', masked=True).rio.clip(PARK), fill='none')": 18,
         "hectares(east(opened('forest.tif')))": "nodata=",
-        "hectares(east(opened('forest.tif')), nodata=255)": 54,
+        "hectares(east(opened('forest.tif')), nodata=255, fill='none')": 54,
         "hectares(east(opened('forest.tif', masked=True)), nodata='none')": 54,
     })
 
