@@ -31,6 +31,11 @@ def published(path, left_out):
     }
 
 
+def unit_of(name):
+    """The simulated landscape has no CRS, and its coordinates could be degrees."""
+    return ["--map-units"] if name == "landscape" else []
+
+
 def number(text):
     return None if text in ("", "NA") else float(text)
 
@@ -46,7 +51,7 @@ def test_both_labelers_give_the_known_digest(cli, real_data, name, connectivity)
 @pytest.mark.parametrize("name", ["augusta_nlcd", "landscape"])
 def test_metrics_match_fragstats_to_its_four_decimals(cli, real_data, name):
     expected = published(real_data / f"{name}.fragstats.8.csv", FAULTY_IN_FRAGSTATS)
-    found = metrics_of(cli.census(real_data / f"{name}.tif", "--metrics", "everything"))
+    found = metrics_of(cli.census(real_data / f"{name}.tif", *unit_of(name), "--metrics", "everything"))
     assert len(expected) > 100
     assert disagreements(found, expected, abs=0.500001e-4) == {}
 
@@ -68,7 +73,7 @@ def test_patches_match_fragstats_one_by_one(cli, real_data):
 @pytest.mark.parametrize("connectivity", [4, 8])
 @pytest.mark.parametrize("name", ["augusta_nlcd", "landscape"])
 def test_the_other_convention_matches_landscapemetrics(cli, real_data, name, connectivity):
-    job = "--connectivity", connectivity, "--convention", "landscapemetrics"
+    job = "--connectivity", connectivity, "--convention", "landscapemetrics", *unit_of(name)
     table = "--patches", "patches.csv", "--patch-metrics", "all", "--tile", 100
     result = cli.census(real_data / f"{name}.tif", *job, "--metrics", "everything", *table)
     tables = real_data / f"{name}.lsm.{connectivity}"
