@@ -126,6 +126,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The whole suite in one run](one-run.md) | Stages side by side, and what failed only on a busy or a small machine. |
 | [Faster builds](faster-builds.md) | Files compiled in groups that cannot see each other's names, and a quicker linker. |
 | [Where the time goes](where-the-time-goes.md) | The atlas and the continent against their limits. |
+| [The same class in two maps](same-classes.md) | An import records its source's values, and one function compares them. |
 | [No code for old programs](old-programs.md) | A running cluster upgrades from the last release, and stored data always opens. |
 | [A faster suite](faster-suite.md) | Two phases, how many tests run at once, and the tests that could not fail. |
 | [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |

@@ -6,6 +6,6 @@
 
 **Cause.** `check_codes_of_mask` asks only about values that the map no longer holds, and this map holds every value that the rules name.
 
-**Open.** No fix was built. Refusing every such range would also refuse `1..2` on an import that only renumbers its classes, which is sound.
+**Fix.** A range is [read both ways](same-classes.md), and refused if the two differ.
 
-**Test.** `test_b605_` in `tests/regressions/test_plain_use.py` is expected to fail.
+**Test.** `test_b605_` in `tests/regressions/test_plain_use.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The rules are taken for those of one product, as in [S424](bug-s424-products-that-share-a-code.md). The clients then cannot tell an absent class from one that an import merged away.
 
-**Still open.** No fix was tried. Undoing that of E604 would bring back a wrong answer. A rule such as `--reclass 1=1` confirms the class.
+**Fix.** [The record of a source's values](same-classes.md) tells the two apart.
 
 **Test.** `tests/regressions/test_two_products_under_a_legend.py`.

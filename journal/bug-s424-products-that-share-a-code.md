@@ -9,6 +9,6 @@ Found by the independent test of the later fixes.
 **A fix that was undone.** It took two imports for two products if the values of each fitted a known legend, and no legend fitted both. But an unknown product's codes fit two legends by chance.
 The independent test of that fix imported one file with `41..43=1,33=1,*=2` and with `41..43=1,51=1,71=1,*=2`, and got a false change (B501). A wrong number is worse than this refusal.
 
-**Cost.** None, since the bug is open.
+**Outcome.** The question is right, since two products cannot be told from one with other rules. [Names answer it](same-classes.md), at import or in the request.
 
 **Test.** `test_s424_` in `tests/regressions/test_codes_after_the_fixes.py`.

@@ -691,6 +691,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C412: R refused a list of a cluster's maps on more than 8 grids](bug-c412-lists-on-many-grids.md)
 - [C413: R does not compare the codes of a cluster's maps that it counts one by one (open)](bug-c413-cluster-maps-counted-apart.md)
 - [C414: The clients refuse two sound maps in memory](bug-c414-two-needless-refusals.md)
+- [C413: R does not compare the codes of a cluster's maps that it counts one by one](bug-c413-cluster-maps-counted-apart.md)
+- [C414: The clients refuse two sound maps in memory (open)](bug-c414-two-needless-refusals.md)
 - [C415: The ids of R's `lsm_p_` functions are not those of `patch_map()` (open)](bug-c415-two-kinds-of-patch-ids.md)
 - [C416: Numbers that were derived from a stars factor hide that its comparison lost a class](bug-c416-derived-numbers-clear-a-comparison.md)
 - [Classes that JPEG made up were counted](bug-lossy-compression.md)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from functools import cached_property
-from itertools import permutations
 from typing import TYPE_CHECKING, Any
 
 import pandas as pd
@@ -20,6 +19,7 @@ if TYPE_CHECKING:
     from geopandas import GeoDataFrame
 
 MOST_WARNINGS = 20
+VERDICT = "unlike_classes", "why_unlike"  # The members of `run` that compare its maps.
 
 
 class Layers(Result):
@@ -39,7 +39,7 @@ class Layers(Result):
     @cached_property
     def layers(self) -> dict[str, Result]:
         """What each map alone would have given, by its name and in the request's order."""
-        usual = {key: value for key, value in self.document["run"].items() if key not in ("maps", "unlike_classes")}
+        usual = {key: value for key, value in self.document["run"].items() if key not in ("maps", *VERDICT)}
         found = {}
         for layer, own in zip(self.document["layers"], self.document["run"]["maps"], strict=True):
             run = usual | {key: value for key, value in own.items() if key not in ("name", "version")}
@@ -104,34 +104,20 @@ class Layers(Result):
         return (one for layer in self.document["layers"] for one in _classes_in(layer))
 
     def _check_each_is_one_class(self, codes: list[int]) -> None:
-        """Only a trend pairs the layers' classes, so the program has had no cause to object."""
-        names: dict[int, str] = {}
-        unlike = self.document["run"].get("unlike_classes", [])
-        has_groups = "group" in self.document["run"].get("job", {})  # Their names go by the codes too.
-        by_layer = [{one["class"]: one.get("name") for one in _classes_in(each)} for each in self.document["layers"]]
-        runs = [self.document["run"] | own for own in self.document["run"]["maps"]]
-        legends = [(each.get("job") or {}).get("legend") for each in runs]
-        has_one_legend = legends[0] and all(each == legends[0] for each in legends)
-        # Under one legend, a map may simply lack a class, unless its import may have taken that away.
-        may_lack = [has_one_legend and not (each.get("map") or {}).get("import_rules") for each in runs]
-        for code in sorted(set(codes) & set(unlike)):
-            if has_groups or not all(each.get(code, may) for each, may in zip(by_layer, may_lack, strict=True)):
-                raise BadInput(
-                    f"The maps' imports gave the code {code} to different land; import them with the same rules, "
-                    "or if it is one class that every layer has, name it with a legend and not with a group."
-                )
-        for one in self._all_classes():
-            code, name = one["class"], one.get("name")
-            if name and names.setdefault(code, name).lower() != name.lower() and code in codes:
-                raise BadInput(
-                    f"Class {code} is {names[code]!r} in one layer and {name!r} in another; give the maps the "
-                    "same codes, or if these are one class, take the census with one legend."
-                )
-        # A legend may use a name twice. A product's answers for all codes, and any other for those that it names.
-        shared = legends[0] if has_one_legend else {}
-        if isinstance(shared, dict):
-            named = {key for key, style in shared.items() if (style.get("name") if isinstance(style, dict) else style)}
-            _check_no_name_has_moved(by_layer, [code for code in codes if str(code) not in named])
+        """Only a trend pairs the layers' classes, so the program has given its verdict and not refused."""
+        run = self.document["run"]
+        if "held" not in run and self._has_no_sure_verdict():
+            raise BadInput("An earlier release made this result, and its maps may differ in their classes; run the job again.")
+        for code, reason in zip(run.get("unlike_classes", []), run.get("why_unlike", []), strict=True):
+            if code in codes:
+                raise BadInput(reason)
+
+    def _has_no_sure_verdict(self) -> bool:
+        """Up to 0.4.0, the program compared no names, and passed some imports that differ."""
+        run = self.document["run"]
+        rules = {((run | own).get("map") or {}).get("import_rules") for own in run["maps"]}
+        names = {(one["class"], one["name"]) for one in self._all_classes() if one.get("name")}
+        return len(rules) > 1 or any(len(set(side)) < len(names) for side in zip(*names, strict=True))
 
     @cached_property
     def _legend(self) -> dict[int, dict[str, Any]]:
@@ -180,8 +166,7 @@ def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
     layers, maps, of_all = [], [], {}
     for name, result in results.items():
         own = dict.fromkeys(usual) | result["run"]
-        if unlike := own.pop("unlike_classes", None):
-            of_all["unlike_classes"] = unlike
+        of_all = {key: own.pop(key) for key in VERDICT if key in own}  # The last covers all the maps.
         layers.append({"layer": name} | {key: value for key, value in result.items() if key != "run"})
         maps.append({"name": name} | {key: value for key, value in own.items() if usual.get(key) != value})
     return {"layers": layers, "run": usual | of_all | {"maps": maps}}
@@ -189,19 +174,6 @@ def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
 
 def _classes_in(layer: dict[str, Any]) -> Iterator[dict[str, Any]]:
     return (one for each in entries_in(layer) or [layer] for one in each.get("classes", []))
-
-
-def _check_no_name_has_moved(by_layer: list[dict[int, str | None]], codes: list[int]) -> None:
-    """Or the class would seem to be gone from the layers that have it under another code."""
-    kinds = list({frozenset(each.items()): each for each in by_layer}.values())
-    for ours, theirs in permutations(kinds, 2):
-        new = {name.lower(): code for code, name in theirs.items() if name and code not in ours}
-        for code in codes if new else []:
-            if code not in theirs and (name := ours.get(code)) and name.lower() in new:
-                raise BadInput(
-                    f"{name!r} is class {code} in one layer and {new[name.lower()]} in another; give the maps the "
-                    "same codes, or if these are two classes, take the census with one legend."
-                )
 
 
 def _warnings_of(layers: list[dict[str, Any]]) -> list[str]:

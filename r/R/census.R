@@ -16,7 +16,7 @@ metrics_from <- function(x, options, own_edge_depth = FALSE) {
     if (length(together) == length(maps) || !grepl("send several", conditionMessage(error))) stop(error)
     count(maps)
   })
-  table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files), maps)
+  table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files))
   # The program names layers only if it is given several maps.
   if (!is.null(files) && is.numeric(table$layer)) table$layer <- stems_of(files)[table$layer]
   table

@@ -31,7 +31,7 @@ query <- function(x, ..., patches = FALSE, visitor = NULL) {
     ask(map$cluster, "/v1/query", body = body, takes_seconds = longest_query_seconds, visitor = visitor)
   })
   if (identical(options[["kind"]], "change")) return(change_tables(job$result))
-  if (patches) inline_patches(job) else metrics_by_layer(list(job), keeps_names = TRUE)
+  if (patches) inline_patches(job) else metrics_by_layer(with_verdict(list(job), job$result$run), keeps_names = TRUE)
 }
 
 inline_patches <- function(job) {
@@ -95,7 +95,7 @@ run_on_cluster <- function(map, options, polygons, files, overwrite) {
       download(cluster, paste0(output, if (endsWith(files[[name]], ".csv")) ".csv"), files[[name]])
     }
   }
-  structure(result, versions = c(list(job[c("raster", "version")]), job[["further_rasters"]]))
+  result
 }
 
 # Not from R's random numbers: after set.seed, two jobs would have the same key.

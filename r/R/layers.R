@@ -15,7 +15,7 @@ results_in <- function(result) {
 }
 
 # `jobs` are from run_job. Their layers are numbered in order, unless they keep their names.
-metrics_by_layer <- function(jobs, keeps_names, maps = list()) {
+metrics_by_layer <- function(jobs, keeps_names) {
   results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
   layers <- if (keeps_names && !is.null(names(results))) names(results) else seq_along(results)
   columns <- with_rows_for_empty_layers(lapply(unname(results), metric_columns))
@@ -23,7 +23,7 @@ metrics_by_layer <- function(jobs, keeps_names, maps = list()) {
   joined <- if (length(columns) == 1) columns[[1]] else sapply(names(columns[[1]]), join, simplify = FALSE)
   rows <- vapply(columns, function(each) length(each$value), 0L)
   table <- tibble::as_tibble(c(list(layer = rep(layers, rows)), joined))
-  structure(with_region_values(table, jobs[[1]]$region_values), unlike_classes = unlike_classes_in(jobs, maps))
+  structure(with_region_values(table, jobs[[1]]$region_values), unlike_classes = attr(jobs, "unlike_classes"))
 }
 
 # A layer without any class gets the rows of the others' classes. Otherwise the table could not tell
@@ -136,12 +136,8 @@ trend_of <- function(table, metric, of_class) {
   }
   rows <- rows[rows$metric == metric, ]
   if (any(rows$level == "class")) rows <- rows[rows$level == "class", ]
-  for (code in intersect(rows$class, attr(table, "unlike_classes"))) {
-    if (length(layers) > 1) {
-      refuse("The maps' imports or names give the code ", code, " to different land; import them so that their ",
-             "codes agree, or if it is one class that every layer has, name it with a legend and not with a group.")
-    }
-  }
+  unlike <- attr(table, "unlike_classes")
+  if (length(layers) > 1 && any(unlike %in% rows$class)) refuse(names(unlike)[unlike %in% rows$class][1])
   keys <- as.character(if (has_regions) rows$region else ifelse(is.na(rows$class), "landscape", rows$class))
   trend <- matrix(NA_real_, length(layers), length(unique(keys)), dimnames = list(as.character(layers), unique(keys)))
   if (rows$level[1] == "class" && metric %in% amount_metrics && !all(is.na(rows$value))) {

@@ -2,9 +2,7 @@
 #include "api/content_coding.h"
 #include "api/job_body.h"
 #include "api/routes.h"
-#include "census/import_rules.h"
 #include "census/layers.h"
-#include "census/same_codes.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -80,57 +78,6 @@ void ask_query(const Call& call) {
                      ask(control, std::move(caller), exchange, std::move(body), loop.now() - read);
                    });
                  });
-}
-
-void ask_unlike_classes(const Call& call) {
-  call.run_bulk([call] {
-    const Json rules = call.body->value("import_rules", Json());
-    const Json job = call.body->value("job", Json::object());
-    const auto is_valid = [](const Json& each) {
-      return each.is_string() && (each.get_ref<const std::string&>().empty() ||
-                                  parse_reclass(each.get_ref<const std::string&>()));
-    };
-    const auto is_list_of_codes = [](const Json& list) {
-      return list.is_array() && list.size() <= 256 &&
-             std::ranges::all_of(list, [](const Json& each) {
-               return each.is_number_integer() && each >= std::numeric_limits<Code>::min() &&
-                      each <= std::numeric_limits<Code>::max();
-             });
-    };
-    if (!rules.is_array() || rules.size() > max_layers || !std::ranges::all_of(rules, is_valid) ||
-        !job.is_object()) {
-      return call.refuse(
-          {Problem::bad_input,
-           R"(Send the "import_rules" of up to 200 results as a list, and any "job" as an object.)"});
-    }
-    const Json classes = call.body->value("classes", Json(rules.size(), Json::array()));
-    if (!classes.is_array() || classes.size() != rules.size() ||
-        !std::ranges::all_of(classes, is_list_of_codes)) {
-      return call.refuse(
-          {Problem::bad_input,
-           R"(Send "classes" as one list of codes for each of the "import_rules".)"});
-    }
-    ClassesByRules imports;
-    bool is_one_unknown = false;
-    for (size_t i = 0; i < rules.size(); ++i) {
-      imports[rules[i].get<std::string>()].merge(classes[i].get<std::set<Code>>());
-      is_one_unknown |= rules[i] == "" && classes[i].empty();
-    }
-    // A map without rules that is gone may have held any code that the others' rules name, and
-    // those beside them, which an open end or a star takes in.
-    if (is_one_unknown) {
-      for (const auto& [text, held] : imports) {
-        for (const double value : values_named_in(ImportRules(text).rules())) {
-          for (const double near : {value - 1, value, value + 1}) {
-            if (near >= min_code && near <= max_code) imports[""].insert(static_cast<Code>(near));
-          }
-        }
-      }
-    }
-    const auto codes = unlike_classes(imports, job);
-    if (!codes) return call.refuse(codes.error());
-    call.exchange->respond(json_response({{"unlike_classes", *codes}}));
-  });
 }
 
 }  // namespace patchcensus

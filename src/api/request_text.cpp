@@ -17,17 +17,33 @@ constexpr int max_keys = 2'048;
 // Counts levels and keys as the parser meets them, and builds nothing.
 class SizeCheck final : public nlohmann::detail::json_sax_acceptor<Json> {
  public:
-  [[nodiscard]] bool is_too_large() const { return depth_ > max_depth || keys_ > max_keys; }
+  explicit SizeCheck(int most_keys) : keys_left_(most_keys) {}
 
-  bool key(std::string& /*name*/) { return ++keys_ <= max_keys; }
-  bool start_object(size_t /*size*/) { return ++depth_ <= max_depth; }
-  bool start_array(size_t /*size*/) { return ++depth_ <= max_depth; }
-  bool end_object() { return --depth_ >= 0; }
-  bool end_array() { return --depth_ >= 0; }
+  [[nodiscard]] bool is_too_large() const { return is_too_large_; }
+
+  bool key(std::string& /*name*/) {
+    return require(--keys_left_ >= 0 && ++keys_.back() <= max_keys);
+  }
+  bool start_object(size_t /*size*/) {
+    keys_.push_back(0);
+    return require(std::ssize(keys_) <= max_depth);
+  }
+  bool start_array(size_t size) { return start_object(size); }
+  bool end_object() {
+    keys_.pop_back();
+    return true;
+  }
+  bool end_array() { return end_object(); }
 
  private:
-  int depth_ = 0;
-  int keys_ = 0;
+  bool require(bool fits) {
+    is_too_large_ = !fits;
+    return fits;
+  }
+
+  std::vector<int> keys_;  // Of each level that is open.
+  int keys_left_;
+  bool is_too_large_ = false;
 };
 
 Result<std::string> percent_decode(std::string_view text) {
@@ -83,10 +99,10 @@ Result<Target> parse_target(std::string_view target) {
   return parsed;
 }
 
-Result<Json> parse_body(std::string_view body) {
+Result<Json> parse_body(std::string_view body, bool has_many_objects) {
   // Json::parse can take a callback for such checks, but it then searches a list whenever one of
   // its objects ends. That took 0.11 s for 64 KB of [{},{},...].
-  SizeCheck check;
+  SizeCheck check(has_many_objects ? std::numeric_limits<int>::max() : max_keys);
   Json::sax_parse(body, &check);
   if (check.is_too_large()) {
     return fail(Problem::bad_input, "The body may have {} levels and {} keys at most.", max_depth,

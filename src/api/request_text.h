@@ -26,8 +26,9 @@ struct Target {
 [[nodiscard]] Result<Target> parse_target(std::string_view target);
 
 // Refuses what is nested deeply or has very many keys: copying the first recurses, and finding a
-// key takes time in their number. It also refuses a key that is given twice.
-[[nodiscard]] Result<Json> parse_body(std::string_view body);
+// key takes time in their number. It also refuses a key that is given twice. With
+// `has_many_objects`, the limit on keys is for each object and not for all together.
+[[nodiscard]] Result<Json> parse_body(std::string_view body, bool has_many_objects = false);
 
 // Empty if the header holds none.
 [[nodiscard]] std::string bearer_token(std::string_view authorization);

@@ -39,7 +39,8 @@ std::span<const ApiRoute> api_routes() {
       {"HEAD", "/v1/jobs/{id}/outputs/{output}", get_output},
       {"GET", "/v1/jobs/{id}/regions", get_job_regions},
       {"GET", "/v1/jobs/{id}/labels", get_labels},
-      as_a_question({"POST", "/v1/unlike-classes", ask_unlike_classes, Access::token, Body::json}),
+      as_a_question(
+          {"POST", "/v1/unlike-classes", ask_unlike_classes, Access::token, Body::unread}),
       {"POST", "/v1/maps", submit_import, Access::submission, Body::json},
       for_all_roles({"GET", "/v1/maps", list_maps}),
       for_all_roles({"GET", "/v1/maps/{name}", get_map}),

@@ -1,7 +1,8 @@
 #include "census/layers.h"
 
+#include "base/check.h"
 #include "base/compression.h"
-#include "census/same_codes.h"
+#include "census/unlike_classes.h"
 #include "census/whole_layer.h"
 
 namespace patchcensus {
@@ -69,38 +70,50 @@ Json differences(const Json& own, const Json& usual) {
   return found;
 }
 
-std::string import_rules_in(const Json& run) {
-  return run.value("/map/import_rules"_json_pointer, "");
-}
+// A run's text, cut round its member "held".
+struct RunParts {
+  std::string_view before, held, after;
+
+  explicit RunParts(std::string_view run) : before(run) {
+    const size_t start = run.rfind(R"(,"held":{"classes":[)");
+    if (start == run.npos) return;
+    before = run.substr(0, start);
+    held = run.substr(start, run.find('}', start) + 1 - start);
+    after = run.substr(start + held.size());
+  }
+};
 
 // Requires: no layer's `run` has a member of `more_run`.
 std::string run_of(std::span<const LayerName> names, std::span<const std::string_view> runs,
                    const Json& more_run) {
+  const RunParts first(runs.front());
   Json usual;
-  std::map<size_t, std::string> other_rules;  // Than those of the first map's import.
-  Json maps = Json::array();
-  for (size_t i = 0; i < names.size(); ++i) {
-    Json& map = maps.emplace_back();
-    map["name"] = names[i].name;
-    if (!names[i].version.empty()) map["version"] = names[i].version;
-    if (i >= runs.size() || runs[i] == runs.front()) continue;
-    if (usual.is_null()) usual = Json::parse(runs.front());
-    const Json own = Json::parse(runs[i]);
-    map.update(differences(own, usual));
-    if (import_rules_in(own) != import_rules_in(usual)) other_rules[i] = import_rules_in(own);
-  }
+  bool has_one_scheme = true;
   std::string text;
   append_members(text, runs.front());
-  text.append(R"(,"maps":)").append(on_one_line(maps));
-  if (!other_rules.empty()) {
-    ClassesByRules imports;
-    for (size_t i = 0; i < names.size(); ++i) {
-      imports[other_rules.contains(i) ? other_rules[i] : import_rules_in(usual)].insert(
-          names[i].classes.begin(), names[i].classes.end());
+  for (size_t i = 0; i < names.size(); ++i) {
+    text.append(i == 0 ? R"(,"maps":[{"name":)" : R"(},{"name":)")
+        .append(on_one_line(names[i].name));
+    if (!names[i].version.empty())
+      text.append(R"(,"version":)").append(on_one_line(names[i].version));
+    if (i >= runs.size() || runs[i] == runs.front()) continue;
+    // The years of a product need no parsing.
+    const RunParts own(runs[i]);
+    if (own.before == first.before && own.after == first.after && !own.held.empty()) {
+      text += own.held;
+      continue;
     }
-    const auto unlike = unlike_classes(imports, usual.value("job", Json::object()));
-    if (unlike && !unlike->empty())
-      append_members(text, on_one_line({{"unlike_classes", *unlike}}));
+    if (usual.is_null()) usual = Json::parse(runs.front());
+    append_members(text, on_one_line(differences(Json::parse(runs[i]), usual)));
+    has_one_scheme &= own.before == first.before;
+  }
+  text += "}]";
+  if (!has_one_scheme) {
+    std::vector<Json> parsed;
+    for (const std::string_view run : runs) parsed.push_back(Json::parse(run));
+    const auto verdict = compare_runs(parsed);
+    CHECK(verdict.has_value(), "our own runs are refused: {}", verdict.error().message);
+    append_members(text, on_one_line(verdict->members()));
   }
   text.append(R"(,"program_version":")" PATCHCENSUS_VERSION "\"");
   append_members(text, on_one_line(more_run));
@@ -116,14 +129,6 @@ LayerResult as_layer(Json document, size_t regions, std::string numbers) {
   numbers.pop_back();
   append_members(numbers, on_one_line(document));
   return {as_object(std::move(numbers)), std::move(run), regions};
-}
-
-bool imports_differ(std::span<const LayerResult> layers) {
-  return std::ranges::any_of(layers, [&](const LayerResult& each) {
-    const std::string& first = layers.front().run;
-    return each.run != first &&
-           import_rules_in(Json::parse(each.run)) != import_rules_in(Json::parse(first));
-  });
 }
 
 std::string document_of_layers(std::span<const LayerName> names,
@@ -205,8 +210,7 @@ Error about_layer(const std::string& name, Error error) {
 }
 
 std::vector<NamedResult> layers_of(const ResultDocument& result) {
-  Json usual_run = result.json.at("run");
-  usual_run.erase("maps");
+  std::vector<Json> runs = runs_of_maps(result.json.at("run"));
   std::vector<NamedResult> layers;
   std::span<const std::string> entries = result.regions;
   for (Json layer : result.json.at("layers")) {
@@ -215,12 +219,7 @@ std::vector<NamedResult> layers_of(const ResultDocument& result) {
     std::string name = layer.at("layer");
     layer.erase("layer");
     layer.erase("regions");
-    Json run = usual_run;
-    for (const auto& [key, value] : result.json.at("run").at("maps").at(layers.size()).items()) {
-      if (key == "name" || key == "version") continue;
-      value.is_null() ? void(run.erase(key)) : void(run[key] = value);
-    }
-    layer["run"] = std::move(run);
+    layer["run"] = std::move(runs.at(layers.size()));
     layers.push_back({std::move(name), {std::move(layer), {own.begin(), own.end()}}});
   }
   return layers;

@@ -5,7 +5,7 @@
 //
 // A layer holds what its map alone would give, less `run`. The one `run` is that of the first map,
 // and each of its `maps` has the members in which that map's would differ. Years on one grid differ
-// in none, so a CRS and a legend are sent once and not forty times.
+// in none but `held`, so a CRS and a legend are sent once and not forty times.
 #pragma once
 
 #include "census/result_text.h"
@@ -27,12 +27,8 @@ struct LayerResult {
 
 struct LayerName {
   std::string name;
-  std::string version;        // Only a cluster's maps have one.
-  std::vector<Code> classes;  // The map's own, for unlike_classes. None if they are not known.
+  std::string version;  // Only a cluster's maps have one.
 };
-
-// Only then do the classes in a LayerName matter.
-[[nodiscard]] bool imports_differ(std::span<const LayerResult> layers);
 
 // Gives a document on one line, to which with_entries adds the layers' regions in order.
 // `more_run` has the members of `run` that are about the whole request, such as its time.

@@ -3,7 +3,6 @@
 #include "base/some_of.h"
 #include "census/earlier_imports.h"
 #include "grid/known_legends.h"
-#include "packed/packed_map.h"
 
 namespace patchcensus {
 namespace {
@@ -53,8 +52,7 @@ Result<> check_legend(const Job& job, const MapInfo& map) {
 }
 
 Result<> compare_legend(Job& job, const CellSource& map) {
-  const PackedMap* const packed = map.imported();
-  const auto& classes = packed != nullptr ? packed->manifest().classes : map.info().sampled_classes;
+  const auto& classes = map.info().sampled_classes;
   TRY(check_earlier_import(job, map.info(), classes));
   if (job.legend.empty()) return {};
   const auto [named, lacking] = match_of(job, classes);

@@ -12,6 +12,7 @@
 #include "census/measured.h"
 #include "census/measured_map.h"
 #include "census/region_job.h"
+#include "census/unlike_classes.h"
 #include "grid/computed_cells.h"
 
 namespace patchcensus {
@@ -246,6 +247,7 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   Json& run = json["run"] = object_with_room();
   run["job"] = as_run(job);
   run["map"] = std::move(read);
+  describe_classes(map, map.sampled_classes, run);
 }
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map,

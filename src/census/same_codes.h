@@ -1,12 +1,11 @@
 // A code must mean one thing in all that a job reads: two dates, a series, edits and a mask.
 //
-// Three things tell what a map's code means: its name, whether it is no-data, and what the map's
-// import made of it. Where two inputs disagree, the job is refused until an option settles it.
-// One machine and a cluster's admission both ask here, so a worker never has to.
+// This gives the job and its maps to the rules in src/describe. One machine and a cluster's
+// admission both ask here, so a worker never has to.
 #pragma once
 
 #include "census/job.h"
-#include "grid/class_names.h"
+#include "describe/compare_classes.h"
 #include "grid/source.h"
 
 namespace patchcensus {
@@ -14,15 +13,15 @@ namespace patchcensus {
 struct CodedMap {
   const MapInfo& info;
   std::span<const Code> classes;
-  bool has_all_classes = true;    // Otherwise they are a sample's, or none.
+  bool has_all_classes = true;    // Otherwise they are a sample's.
   std::string_view saved_legend;  // As in a MapRecord, if the job takes it.
   std::string_view passed_over;   // That legend, if the job has another. Its names still count.
 };
 
 [[nodiscard]] CodedMap codes_of(const CellSource& map);
 
-// All of an import's classes. Of a file's, those that were sampled or have been read since.
-[[nodiscard]] std::vector<Code> classes_found_in(const CellSource& map);
+// `is_taken` if the job also leaves out that legend's no-data.
+void add_legend(const Json& legend, bool is_taken, MapClasses& map);
 
 // The options with which the user has settled what codes mean.
 struct CodeOptions {
@@ -31,6 +30,7 @@ struct CodeOptions {
 };
 
 [[nodiscard]] SettledNames names_settled_by(const CodeOptions& options);
+[[nodiscard]] ClassTerms class_terms_of(const CodeOptions& options);
 
 [[nodiscard]] Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before,
                                             const CodedMap& after);
@@ -39,19 +39,11 @@ struct CodeOptions {
 class SeriesOfCodes {
  public:
   [[nodiscard]] Result<> add(const CodeOptions& options, const CodedMap& map);
+  [[nodiscard]] Result<> add(const CodeOptions& options, const MapClasses& map);
 
  private:
-  std::vector<Legend> names_;  // Of the maps so far, each once.
+  std::vector<MapClasses> names_;  // Of the maps so far, each once.
 };
-
-// For the rules of each import, the classes of the maps that have them, or none if not known.
-using ClassesByRules = std::map<std::string, std::set<Code>>;
-
-// The classes of a request's results that a client must not pair by their codes, because the maps'
-// imports contradict each other as those of two dates must not. Thresholds may differ here, since a
-// series may be about just that.
-[[nodiscard]] Result<std::set<Code>> unlike_classes(const ClassesByRules& imports,
-                                                    const Json& request);
 
 // For the classes of edits, to which `rules` are applied next.
 [[nodiscard]] Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,

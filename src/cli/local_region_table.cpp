@@ -2,8 +2,8 @@
 
 #include "census/region_job.h"
 #include "census/region_rows.h"
-#include "census/same_codes.h"
 #include "census/same_place.h"
+#include "census/unlike_classes.h"
 #include "cli/output_files.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
@@ -43,9 +43,14 @@ Result<ResultDocument> write_region_table(LocalRegionTable table, const JobOptio
     print_warnings(each->late_warnings());
   }
   TRY(files.finish());
-  if (table.names.empty()) return ResultDocument{std::move(outcome.document)};
-  for (size_t i = 0; i < table.names.size(); ++i) {
-    table.names[i].classes = classes_found_in(*table.maps[i]);
+  if (table.names.empty()) {
+    describe_classes(table.maps[0]->info(), table.maps[0]->classes_met(), outcome.document["run"]);
+    return ResultDocument{std::move(outcome.document)};
+  }
+  for (size_t i = 0; i < outcome.layers.size(); ++i) {
+    Json run = Json::parse(outcome.layers[i].run);
+    describe_classes(table.maps[i]->info(), table.maps[i]->classes_met(), run);
+    outcome.layers[i].run = on_one_line(run);
   }
   return ResultDocument{
       Json::parse(document_of_layers(table.names, outcome.layers, Json::object()))};

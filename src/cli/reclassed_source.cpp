@@ -19,6 +19,14 @@ class ReclassedSource final : public CellSource {
   [[nodiscard]] std::vector<std::string> late_warnings() const override {
     return source_->late_warnings();
   }
+  [[nodiscard]] std::vector<Code> classes_met() const override { return source_->classes_met(); }
+  // A folder that is imported again keeps the record from before its own rules.
+  [[nodiscard]] SourceValues values_met() const override {
+    if (source_->imported() == nullptr) return source_->values_met();
+    const MapInfo& folder = source_->info();
+    if (!folder.recoding.rules.empty()) return folder.recoding.source;
+    return {{folder.sampled_classes.begin(), folder.sampled_classes.end()}};
+  }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     TRY(source_->read(rect, cells));

@@ -4,38 +4,31 @@
 
 #include "analyses/analysis.h"
 #include "base/parse_json.h"
-#include "census/same_codes.h"
+#include "census/result_text.h"
 #include "census/same_place.h"
+#include "census/unlike_classes.h"
 #include "grid/grid_bytes.h"
 #include "store/files.h"
 
 namespace patchcensus {
 namespace {
 
-Result<std::vector<MapInfo>> maps_in(const std::string& path) {
+struct NotedSeries {
+  std::vector<MapInfo> maps;
+  std::vector<Json> runs;  // Of each layer. A client notes a cluster's map without any.
+};
+
+Result<NotedSeries> series_in(const std::string& path) {
   TRY_ASSIGN(const std::string bytes, read_file(path));
   Reader in(bytes);
-  std::vector<MapInfo> maps;
-  while (!in.at_end()) maps.push_back(read_map_info(in));
-  if (in.ok()) return maps;
-  return fail(Problem::bad_input, "{} holds no series; begin one with an empty file.", path);
-}
-
-Result<> append(const std::string& path, const CodedMap& map) {
-  MapInfo info = map.info;
-  info.warnings.clear();
-  std::erase_if(info.legend, [&](const auto& each) {
-    return (map.has_all_classes || each.second.name.empty()) &&
-           std::ranges::count(map.classes, each.first) == 0;
-  });
-  // So the legend also tells which classes the map may hold.
-  for (const Code code : map.classes) {
-    if (is_class(code)) info.legend.try_emplace(code);
+  NotedSeries series;
+  while (!in.at_end()) {
+    series.maps.push_back(read_map_info(in));
+    const Json run = Json::parse(in.text(), nullptr, /*allow_exceptions=*/false);
+    if (run.is_object()) std::ranges::move(runs_of_maps(run), std::back_inserter(series.runs));
   }
-  Writer out;
-  write_map_info(out, info);
-  if (std::ofstream file(path, std::ios::app); file << out.take() << std::flush) return {};
-  return fail(Problem::failed, "{} cannot be written; check that its disk has room.", path);
+  if (in.ok()) return series;
+  return fail(Problem::bad_input, "{} holds no series; begin one with an empty file.", path);
 }
 
 }  // namespace
@@ -55,34 +48,32 @@ Result<> SeriesFile::compare(Job job, const MapInfo& first, const MapInfo& other
 }
 
 Result<> SeriesFile::check_last(const Job& job) const {
-  TRY_ASSIGN(const auto maps, maps_in(path_));
-  return maps.empty() ? Result<>() : compare(job, maps.front(), maps.back());
+  TRY_ASSIGN(const NotedSeries series, series_in(path_));
+  return series.maps.empty() ? Result<>() : compare(job, series.maps.front(), series.maps.back());
 }
 
-Result<MapInfo> SeriesFile::add(const Job& job, const CellSource& map) const {
+Result<MapInfo> SeriesFile::check(const Job& job, const CellSource& map) const {
   if (path_.empty()) return map.info();
-  TRY_ASSIGN(const auto earlier, maps_in(path_));
-  SeriesOfCodes codes;
-  for (const MapInfo& each : earlier) {
-    TRY(codes.add({job}, {.info = each, .has_all_classes = false}));
-  }
-  TRY(codes.add({job}, codes_of(map)));
-  if (!earlier.empty()) TRY(compare(job, earlier.front(), map.info()));
-  TRY(append(path_, codes_of(map)));
-  return earlier.empty() ? map.info() : earlier.front();
+  TRY_ASSIGN(const NotedSeries series, series_in(path_));
+  if (series.maps.empty()) return map.info();
+  TRY(compare(job, series.maps.front(), map.info()));
+  return series.maps.front();
 }
 
-Result<> SeriesFile::add_unlike_classes(const Job& job, Json& run) const {
+Result<> SeriesFile::add(const MapInfo& map, Json& run) const {
   if (path_.empty()) return {};
-  TRY_ASSIGN(const auto maps, maps_in(path_));
-  ClassesByRules imports;
-  for (const MapInfo& map : maps) {
-    std::set<Code>& classes = imports[map.recoding.rules];
-    for (const auto& [code, style] : map.legend) classes.insert(code);
-  }
-  TRY_ASSIGN(const auto codes, unlike_classes(imports, job.request));
-  if (!codes.empty()) run["unlike_classes"] = codes;
-  return {};
+  TRY_ASSIGN(NotedSeries series, series_in(path_));
+  std::ranges::move(runs_of_maps(run), std::back_inserter(series.runs));
+  TRY_ASSIGN(const Verdict verdict, compare_runs(series.runs));
+  if (!verdict.refusal.empty()) return fail(Problem::bad_input, "{}", verdict.refusal);
+  MapInfo grid = map;
+  grid.warnings.clear();
+  Writer out;
+  write_map_info(out, grid);
+  out.text(on_one_line(run));
+  run.update(verdict.members());
+  if (std::ofstream file(path_, std::ios::app); file << out.take() << std::flush) return {};
+  return fail(Problem::failed, "{} cannot be written; check that its disk has room.", path_);
 }
 
 void add_series_command(CLI::App& app) {

@@ -2,7 +2,8 @@
 //
 // Python copies only one array to the disk at a time, and R wants a table from each map. So the
 // client names a file, to which each command adds its map. The next command then compares its own
-// map with those, as one command does with several.
+// map with those, as one command does with several. An entry is a map's info, and the `run` of its
+// result as text.
 #pragma once
 
 #include "census/job.h"
@@ -17,10 +18,10 @@ class SeriesFile {
 
   // Refuses a map on which the job means something else than on the earlier ones. Gives the first
   // map of the series, or this one if no file was named.
-  [[nodiscard]] Result<MapInfo> add(const Job& job, const CellSource& map) const;
+  [[nodiscard]] Result<MapInfo> check(const Job& job, const CellSource& map) const;
 
-  // Gives `run` the "unlike_classes" of all the maps so far, as one command does with several.
-  [[nodiscard]] Result<> add_unlike_classes(const Job& job, Json& run) const;
+  // Notes a map that has been counted, and gives its `run` the verdict on all the maps so far.
+  [[nodiscard]] Result<> add(const MapInfo& map, Json& run) const;
 
   // For a map that the client has added itself, from the layout that a cluster gave.
   [[nodiscard]] Result<> check_last(const Job& job) const;

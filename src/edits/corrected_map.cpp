@@ -156,7 +156,9 @@ class CorrectedMap final : public Revision {
  public:
   CorrectedMap(std::shared_ptr<const CellSource> old_map,
                std::shared_ptr<const CellSource> corrections)
-      : old_(std::move(old_map)), corrections_(std::move(corrections)) {}
+      : old_(std::move(old_map)), corrections_(std::move(corrections)), info_(old_->info()) {
+    info_.recoding.source = {};  // The tiles may have held other values.
+  }
 
   [[nodiscard]] const PackedMap* earlier() const override {
     return dynamic_cast<const PackedMap*>(old_.get());
@@ -164,7 +166,7 @@ class CorrectedMap final : public Revision {
   [[nodiscard]] bool is_unchanged(const Rect& rect) const override {
     return corrections_->uniform_code(rect) == unchanged_code;
   }
-  [[nodiscard]] const MapInfo& info() const override { return old_->info(); }
+  [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return old_->chunk_shape(); }
   [[nodiscard]] bool is_gap(const Rect& rect) const override {
     return uniform_code(rect) == no_data;
@@ -195,6 +197,7 @@ class CorrectedMap final : public Revision {
  private:
   std::shared_ptr<const CellSource> old_;
   std::shared_ptr<const CellSource> corrections_;
+  MapInfo info_;
 };
 
 }  // namespace

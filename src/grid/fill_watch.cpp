@@ -103,6 +103,11 @@ class WatchedSource final : public CellSource {
     return classes_in(values);
   }
 
+  [[nodiscard]] SourceValues values_met() const override {
+    const std::lock_guard lock(mutex_);
+    return met_.as_recorded();
+  }
+
  private:
   void note(const ValueTally& values, const Rect& rect) const {
     const std::lock_guard lock(mutex_);

@@ -11,6 +11,7 @@ constexpr uint64_t has_ground = 1;
 constexpr uint64_t has_wrapping = 2;
 constexpr uint64_t has_turn = 4;
 constexpr uint64_t has_recoding = 8;
+constexpr uint64_t has_source_values = 16;
 
 // One number says how the cells are measured. Versions up to 0.3.0 wrote the first two of these,
 // and read any other as the second. From the last on, the excess is a Distortion's three numbers.
@@ -36,6 +37,17 @@ Distortion distortion_in(uint64_t measuring) {
     return static_cast<uint16_t>((measuring - flat_judged) >> shift);
   };
   return {part(0), part(16), part(32)};
+}
+
+SourceValues read_source_values(Reader& in) {
+  SourceValues source{.is_range = in.number_up_to(1) == 1};
+  source.values.resize(in.number_up_to(source.is_range ? 2 : max_classes + 1));
+  for (double& value : source.values) {
+    value = in.fixed<double>();
+    in.require(source.is_range ? std::isfinite(value) : value >= min_code && value <= max_code);
+  }
+  in.require(!source.values.empty() && std::ranges::is_sorted(source.values));
+  return in.ok() ? source : SourceValues();
 }
 
 }  // namespace
@@ -102,13 +114,19 @@ void write_map_info(Writer& out, const MapInfo& info) {
       (info.recoding != unrecorded() || implies_a_record(measuring_of(info), info));
   const bool is_in_degrees = info.ground && !info.is_cylindrical;
   out.number((is_in_degrees ? has_ground : 0) | (info.wraps ? has_wrapping : 0) |
-             (info.turn_cols > 0 ? has_turn : 0) | (is_recoded ? has_recoding : 0));
+             (info.turn_cols > 0 ? has_turn : 0) | (is_recoded ? has_recoding : 0) |
+             (info.recoding.source.values.empty() ? 0 : has_source_values));
   if (is_in_degrees) out.fixed(info.ground->grid());
   if (info.turn_cols > 0) out.fixed(info.turn_cols);
   if (!is_recoded) return;
   out.text(info.recoding.rules);
   out.number(info.recoding.left_out.size());
   for (const Code code : info.recoding.left_out) write_code(out, code);
+  const auto& [values, is_range] = info.recoding.source;
+  if (values.empty()) return;
+  out.number(is_range ? 1 : 0);
+  out.number(values.size());
+  for (const double value : values) out.fixed(value);
 }
 
 MapInfo read_map_info(Reader& in) {
@@ -125,7 +143,8 @@ MapInfo read_map_info(Reader& in) {
   info.nodata = read_no_data_rule(in);
   info.warnings.resize(in.number_up_to(100));
   for (std::string& warning : info.warnings) warning = in.text();
-  const uint64_t flags = in.number_up_to(has_ground | has_wrapping | has_turn | has_recoding);
+  const uint64_t flags =
+      in.number_up_to(has_ground | has_wrapping | has_turn | has_recoding | has_source_values);
   if ((flags & has_ground) != 0) in.require(info.lay_on(in.fixed<LonLatGrid>()));
   info.wraps |= (flags & has_wrapping) != 0;
   if ((flags & has_turn) != 0) {
@@ -135,11 +154,12 @@ MapInfo read_map_info(Reader& in) {
                info.turn_cols >= 0.5);
   }
   if ((flags & has_recoding) != 0) {
-    auto& [rules, left_out] = info.recoding;
+    auto& [rules, left_out, source] = info.recoding;
     rules = in.text();
     in.require(rules.size() <= max_recoding_bytes && (rules.empty() || parse_reclass(rules)));
     left_out.resize(std::min<size_t>(in.count(), max_code - min_code));
     for (Code& code : left_out) code = read_code(in);
+    if ((flags & has_source_values) != 0) source = read_source_values(in);
   } else if (!implies_a_record(measuring, info)) {
     info.recoding = unrecorded();
   }

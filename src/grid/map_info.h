@@ -31,10 +31,19 @@ struct NoDataRule {
   bool operator==(const NoDataRule&) const = default;
 };
 
+// The values that an import's source held. There are none if it kept no record, as up to 0.4.0.
+struct SourceValues {
+  std::vector<double> values;  // Ascending. They are codes, unless this is a range.
+  bool is_range = false;       // Then it may have held anything from the first to the last.
+
+  bool operator==(const SourceValues&) const = default;
+};
+
 // What an import did to the codes of its source. Versions up to 0.3.0 kept no such record.
 struct Recoding {
   std::string rules;           // Of its reclass or groups, as parse_reclass reads them.
   std::vector<Code> left_out;  // Its legend's codes for no-data.
+  SourceValues source;         // Only beside rules.
 
   bool operator==(const Recoding&) const = default;
 };
@@ -56,7 +65,9 @@ struct MapInfo {
   NoDataRule nodata;
   bool has_wide_values = false;  // Whether it is read from files with more than a byte for a cell.
   Recoding recoding;
-  std::vector<Code> sampled_classes;  // Of a file, before any reclass. They are never stored.
+  // Before any reclass: those of a file's sample, or all of an import's. They are never stored
+  // here.
+  std::vector<Code> sampled_classes;
 
   // The columns of one turn round the Earth, on a map in a cylindrical projection that is over half
   // a turn wide, but not exactly one. Zero on any other map.

@@ -41,6 +41,9 @@ class CellSource {
   // since.
   [[nodiscard]] virtual std::vector<Code> classes_met() const { return info().sampled_classes; }
 
+  // Likewise. What an import of it records, once every cell has been read. Empty if not known.
+  [[nodiscard]] virtual SourceValues values_met() const { return {}; }
+
   // The one code (or no_data) that fills `rect`, if that is known without reading it.
   [[nodiscard]] virtual std::optional<Code> uniform_code(const Rect& /*rect*/) const {
     return std::nullopt;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <map>
 
+#include "grid/map_info.h"
+
 namespace patchcensus {
 
 // It has all values of a map of classes. Of a map of amounts, such as heights, it keeps the lowest,
@@ -20,6 +22,9 @@ class ValueTally {
   void add(const ValueTally& other);
 
   [[nodiscard]] const std::map<double, uint64_t>& cells() const { return cells_; }
+
+  // Each value, if they are at most 256 codes, and otherwise their range.
+  [[nodiscard]] SourceValues as_recorded() const;
 
  private:
   void thin_out();

@@ -274,6 +274,7 @@ Result<PackList> write_packs(const CellSource& source, const Rect& rect, const M
 Result<Manifest> write_manifest(const MapInfo& info, const PackList& packs,
                                 const MapDestination& to) {
   Manifest manifest{.info = info, .classes = packs.classes};
+  manifest.info.sampled_classes = manifest.classes;
   for (const auto& [index, entry] : packs.entries) {
     if (index == manifest.packs.size()) manifest.packs.push_back(entry);
   }
@@ -298,6 +299,8 @@ Result<Manifest> write_packed_map(const CellSource& source, const MapDestination
   TRY(source.check_unchanged());
   MapInfo info = source.info();
   info.warnings = all_warnings_of(source);
+  if (auto values = source.values_met(); !values.values.empty() && !info.recoding.rules.empty())
+    info.recoding.source = std::move(values);
   return write_manifest(info, packs, to);
 }
 

@@ -91,7 +91,7 @@ def save_legend(cluster, name, legend, file="land.tif"):
     ("corine plain --kind change", "48, which is no-data in the other", "--reclass 48=48"),
     ("joined plain --kind change", "24, which the other's import turned into 23", GROUPS),
     ("plain exchanged --kind change", "23, which the other's import turned into 24", "--reclass 23=23,24=24"),
-    ("grouped wetter --kind change", "3, which the other's import turned into 2", "--reclass 3=2"),
+    ("grouped wetter --kind change", "turned 48 into 2, and the other's into 3", "--reclass 3=2"),
     ("grouped narrower --kind change", "turned 24 into 1, and the other's into 2", "--reclass 1=1"),
     ("joined plain --kind change --reclass 23=1,24=2,12=2", "24, which the other's import turned into 23", None),
     ("grouped narrower --kind change --reclass 1=5,2=6", "turned 24 into 1, and the other's into 2", None),
@@ -99,6 +99,7 @@ def save_legend(cluster, name, legend, file="land.tif"):
     ("lowland heights --kind change", "turned 300 into 2, and the other's into 1", "--reclass 1=1"),
     ("lowland upland --kind change", "turned 300 into 2, and the other's into 1", "--reclass 1=1"),
     ("grouped inverted --kind change", "turned 23 into 1, and the other's into 2", "--reclass 1=1"),
+    ("kept translated --kind change", "turned 12 into 12, and the other's into 99", "--reclass 12=12"),
     ("named swapped --mmu 30cells --mmu-fill 12", "name their classes differently", "--legend dynamicworld"),
     ("plain --mask holed:48", "its no-data value", None),
     ("grouped --edits clear.geojson", "turned any 12 into 2", "--reclass 12=12"),
@@ -139,7 +140,7 @@ def test_files_are_compared_like_their_imports(cluster):
     cluster.run("change", "named.tif", "spelt.tif")
 
 
-@pytest.mark.parametrize("dates", ["named spelt", "plain named", "grouped harmonised", "kept translated", "exchanged exchanged"])
+@pytest.mark.parametrize("dates", ["named spelt", "plain named", "grouped harmonised", "exchanged exchanged"])
 def test_maps_of_one_scheme_show_no_change(cluster, dates):
     for verb in "run", "query":
         transitions = census(cluster, verb, *dates.split(), "--kind", "change")["transitions"]

@@ -48,9 +48,11 @@ def test_s423_a_legend_of_colours_does_not_settle_saved_names(new_cluster, tmp_p
         assert "name their classes differently" in cluster.run("query", "early", "late", *job.split(), *more, check=False).stderr
 
 
-@pytest.mark.parametrize("wetlands", [control(""), "90=4,95=4,"])
-def test_s424_two_products_that_share_a_code_have_a_trend(cli, wetlands):
+@pytest.mark.parametrize("wetlands", ["", "90=4,95=4,"])
+def test_s424_two_products_have_a_trend_once_their_classes_are_named(cli, wetlands):
     products = {"worldcover": ([10, 50, 80, 90], "10=1,50=2,80=3"), "nlcd": ([41, 22, 11, 90], "41..43=1,21..24=2,11=3")}
     for name, (codes, rules) in products.items():
         assert cli.attempt("import", stripes(f"{name}.tif", codes), "--to", name, "--reclass", f"{rules},{wetlands}*=5").returncode == 0
-    assert list(patchcensus.run(list(products)).trend("pland", of_class=1)[1]) == [25, 25]
+    with pytest.raises(patchcensus.BadInput, match="name them with --legend"):
+        patchcensus.run(list(products)).trend("pland", of_class=1)
+    assert list(patchcensus.run(list(products), legend={1: "Forest"}).trend("pland", of_class=1)[1]) == [25, 25]

@@ -34,13 +34,15 @@ def imports(cli, *rules):
     (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"group": {"town": [3], "wood": [1]}}, [2]),
     (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"reclass": {2: 1}}, []),
     (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"reclass": {1: 1}}, []),
-    (["20..=1,*=2", "30..=1,*=2", "..<40=2,40..=1"], {}, []),
+    (["20..=1,*=2", "30..=1,*=2", "..<40=2,40..=1"], {}, [1, 2]),
+    (["20..=1,*=2", "30..=1,*=2", "..<40=2,40..=1"], {"reclass": {1: 1}}, []),
+    (["25..=1,*=2", "30..=1,*=2"], {}, []),
     (["20..100=1,*=2", "30..100=1,*=2"], {}, [1, 2]),
     (["20..100=1,*=2", "30..100=1,*=2"], {"reclass": {1: 1}}, []),
-    (["0..19=2,20..100=1", "0..29=2,30..100=1"], {}, []),
-    (["20..=1,*=nodata", "30..=1,*=nodata"], {}, []),
-    (["0..<15=1,15..<25=2,25..99=3", "0..<25=1,25..<35=2,35..99=3"], {}, []),
-    (["10=1,*=2", "30=1,40=1,*=2"], {}, []),
+    (["0..19=2,20..100=1", "0..29=2,30..100=1"], {}, [1, 2]),
+    (["20..=1,*=nodata", "30..=1,*=nodata"], {}, [1]),
+    (["0..<15=1,15..<25=2,25..99=3", "0..<25=1,25..<35=2,35..99=3"], {}, [1, 2, 3]),
+    (["10=1,*=2", "30=1,40=1,*=2"], {}, [1, 2]),
 ], ids=str)
 def test_pythons_trend_joins_only_like_classes(cli, rules, options, unlike):
     result = patchcensus.run(imports(cli, *rules), **options)
@@ -55,13 +57,14 @@ def test_pythons_trend_joins_only_like_classes(cli, rules, options, unlike):
 
 def test_maps_that_are_counted_one_by_one_are_compared_too(cli):
     maps = [*imports(cli, "10=1,*=2", "10=2,*=1"), np.ones((4, 4), "u1")]
-    with pytest.raises(patchcensus.BadInput, match="different land"):
-        patchcensus.run(maps).trend("np")
-    assert len(patchcensus.run(maps, legend={1: "A", 2: "B"}).trend("np")) == 3
+    for names in {}, {"legend": {1: "A", 2: "B"}}:
+        with pytest.raises(patchcensus.BadInput, match="different land"):
+            patchcensus.run(maps, **names).trend("np")
+    assert len(patchcensus.run(maps, reclass={1: 1}).trend("np")) == 3
 
 
 def test_rs_trend_joins_only_like_classes(cli, new_cluster, r_package, monkeypatch):
-    rules = "20..=1,*=2", "20..=2,*=1", "30..=1,*=2"
+    rules = "20..=1,*=2", "20..=2,*=1", "15..=1,*=2"
     cluster = new_cluster("--control-nodes", 1, workers=1)
     for name, each in zip(imports(cli, *rules), rules, strict=True):
         cluster.run("import", land(), "--name", name, "--reclass", each)
@@ -75,7 +78,7 @@ def test_rs_trend_joins_only_like_classes(cli, new_cluster, r_package, monkeypat
         list(lapply(tables(c("map0", "map1")), function(table) said(plot_trend(table[table$metric == "pland", ]))),
              lapply(tables(c("map0", "map2")), function(table) c(plot_trend(table, "pland", of_class = 1))))""")
     assert ["different land" in each for each in refused] == [True] * 5
-    assert shares == [[75, 50]] * 5
+    assert shares == [[75, 75]] * 5
 
 
 @pytest.mark.parametrize("rules, unlike", [("20=10", [10, 20]), ("21=10", [])])

@@ -113,8 +113,8 @@ test("R402: a job is not paired with one on a map that replaced its own by other
 
 for (const [title, later, rules, shares] of [
   ["R402: a trend does not join exchanged codes", [10, 20, 30, 40], "20..=2,*=1", undefined],
-  ["two thresholds are paired", [10, 20, 30, 40], "30..=1,*=2", [75, 50]],
-  ["two products in one scheme are paired", [7, 8, 8, 8], "7=1,8=2", [75, 25]],
+  ["thresholds that divide the sources alike are paired", [10, 10, 30, 40], "15..=1,*=2", [75, 50]],
+  ["two products in one scheme are paired", [25, 8, 8, 8], "25=1,8=2", [75, 25]],
 ] as const) {
   test(title, async ({ page, cluster }) => {
     addMap(cluster, "bin_2000", stripes(10, 20, 30, 40), "--reclass=20..=1,*=2");
@@ -133,11 +133,37 @@ for (const [title, later, rules, shares] of [
       .getByLabel("Share of landscape over the years")
       .locator("[aria-label=line] path");
     await expect(lines).toHaveCount(shares ? 2 : 4);
-    await expect(page.getByText("Import all years with the same rules")).toHaveCount(
-      shares ? 0 : 2,
-    );
+    await expect(page.getByText("import both with the same rules")).toHaveCount(shares ? 0 : 2);
   });
 }
+
+test("W704: the rest of two jobs is two rows, also if both leave a class out", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "rests", stripes(12, 23, 30, 41));
+  const [a, b] = [23, 12].map((code) =>
+    doneJob(cluster, "rests", `--group=Chosen ${code}=${code}`, `--group=Other=30,${35 - code}`),
+  );
+  await cluster.signIn(page, `jobs/${a}/${b}`);
+  expect(paired(await rowsOn(page))).toEqual([]);
+});
+
+test("W705: groups of one name are paired only if their members are the same", async ({
+  page,
+  cluster,
+}) => {
+  for (const map of ["woods", "woods-again"]) addMap(cluster, map, stripes(12, 23, 24, 25));
+  const job = (map: string, forest: string) =>
+    doneJob(cluster, map, `--group=forest=${forest}`, "--group=crop=12");
+  const wide = job("woods", "23,24,25");
+  await cluster.signIn(page, `jobs/${wide}`);
+  for (const map of ["woods", "woods-again"]) {
+    await cluster.visit(page, `jobs/${wide}/${job(map, "23")}`);
+    await page.reload();
+    expect(paired(await rowsOn(page))).toEqual([["crop", "1", "1"]]);
+  }
+});
 
 test("W405: a job with a table of regions has nothing to compare", async ({ page, cluster }) => {
   const job = doneJob(cluster, "hanover", "--grid=1000", "--keep-region-table");

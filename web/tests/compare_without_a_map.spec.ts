@@ -23,7 +23,7 @@ test("W416: a deleted map's only counted class is not paired with another produc
   expect(await rowsOf90(), "once one is gone").toBe(2);
 });
 
-test("W416: the reader can pair a window of a replaced map with its new version", async ({
+test("W416: a window of a replaced map is paired with its new version, or the reader is asked", async ({
   page,
   cluster,
 }) => {
@@ -33,8 +33,15 @@ test("W416: the reader can pair a window of a replaced map with its new version"
   });
   await cluster.signIn(page, `jobs/${old}/${next}`);
   const rows = page.getByLabel("Class by class").locator("tbody tr");
-  await rows.first().waitFor();
-  expect(await rows.count()).toBe(2);
+  await expect(rows).toHaveCount(1);
+
+  // As an earlier release wrote it.
+  await page.route(`**/v1/jobs/${old}/result*`, async (route) => {
+    const result = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...result, run: { ...result.run, held: undefined } } });
+  });
+  await page.reload();
+  await expect(rows).toHaveCount(2);
   await page.getByRole("button", { name: "Pair equal codes" }).click();
   await expect(page).toHaveURL(/codes=same/);
   await page.reload();

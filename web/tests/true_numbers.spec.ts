@@ -14,7 +14,7 @@ test("two jobs' classes are paired by what they mean, and not by their numbers",
   page,
   cluster,
 }) => {
-  const a = doneJob(cluster, "hanover", "--group=towns=1,2", "--group=wood=23");
+  const a = doneJob(cluster, "hanover", "--group=towns=1,2", "--group=wood=23..25");
   const b = doneJob(cluster, "hanover", "--group=Wood=23,24,25", "--group=fields=12");
   await cluster.signIn(page, `jobs/${a.id}/${b.id}`);
   const cells = (name: RegExp) =>

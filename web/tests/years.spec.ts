@@ -166,13 +166,22 @@ test("W110: a class that a planting adds was 0 before", async ({ page, cluster }
   await expect(row.getByRole("cell")).toHaveText(["0", "25", ""]);
 });
 
+test("a class that the shown year lacks has its name and colour in the trend", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "felled_2000", stripes(10, 30), "--legend=worldcover");
+  addMap(cluster, "felled_2020", stripes(30, 40), "--legend=worldcover");
+  await cluster.signIn(page, "maps/felled_2020");
+  await expect(page.getByLabel("Only in other years")).toContainText("Tree cover");
+  await expect(page.locator('.trend [aria-label=line] path[stroke="#006400"]')).toHaveCount(1);
+});
+
 test("a code that two years name differently is not one line", async ({ page, cluster }) => {
   addMap(cluster, "mixed_2000", stripes(90, 95), "--legend=nlcd");
   addMap(cluster, "mixed_2020", stripes(90, 95, 95, 95), "--legend=worldcover");
   await cluster.signIn(page, "maps/mixed_2020");
-  await expect(
-    page.getByText("Class 90 is “Woody wetlands”, and in others “Herbaceous wetland”"),
-  ).toBeVisible();
+  await expect(page.getByText("The class 90 may be different land in two maps")).toBeVisible();
   await expect(page.locator(".trend [aria-label=line] path")).toHaveCount(4);
 });
 

@@ -286,9 +286,6 @@ void Queries::write_answer(Asked& asked) {
   std::vector<LayerName> names;
   names.reserve(resolved.maps.size());
   for (const auto& map : resolved.maps) names.push_back({map.record.name, map.record.version});
-  for (size_t i = 0; i < std::min(names.size(), all.plan->classes.size()); ++i) {
-    names[i].classes = all.plan->classes[i];
-  }
   if (is_quick_to_write(all, form))
     return conclude(asked, answer_of(names, all.layers, all.run, form));
   gate_.offload(

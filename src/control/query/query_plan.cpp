@@ -231,7 +231,6 @@ Result<QueryPlan> plan_query(const std::string& account,
                 max_tail_of_query_bytes >> 20);
   }
   QueryPlan plan{placing};
-  for (const PlacedMap& each : placed) plan.classes.push_back(each.facts->classes);
   uint64_t cost = 0;
   uint64_t sure_cost = 0;  // With that of the landmarks.
   std::map<std::string_view, size_t> first_on_grid;

@@ -42,10 +42,9 @@ struct QueryPiece {
 struct QueryPlan {
   std::shared_ptr<const Placing> placing;
   std::vector<LayerPlan> layers;
-  bool is_small = false;                   // Its tasks pass those of larger work.
-  bool has_outrun_its_price = false;       // It was small until then.
-  uint64_t memory_bytes = 0;               // Of its orders and polygons.
-  std::vector<std::vector<Code>> classes;  // Of each map.
+  bool is_small = false;              // Its tasks pass those of larger work.
+  bool has_outrun_its_price = false;  // It was small until then.
+  uint64_t memory_bytes = 0;          // Of its orders and polygons.
 
   // Layers are added to a whole piece while it costs no more than `most_cost`.
   [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,

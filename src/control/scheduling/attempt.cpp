@@ -12,7 +12,6 @@
 #include "cluster/timing.h"
 #include "control/admission/earlier_jobs.h"
 #include "control/admission/long_requests.h"
-#include "control/admission/maps_agree.h"
 #include "control/maps.h"
 #include "control/proof/confirming.h"
 #include "control/scheduling/ending.h"
@@ -69,25 +68,18 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
   return fail(Problem::unavailable, "The job's polygons had to be stored again.");
 }
 
-Result<std::string> document_of(Store& store, const JobRecord& job, const Outcome& outcome) {
+std::string document_of(const JobRecord& job, const Outcome& outcome) {
   if (!job.has_layers) return on_one_line(outcome.document);
   std::vector<LayerName> names;
   names.reserve(job.maps.size());
   for (const BoundMap& map : job.maps) names.push_back({map.name, map.version});
-  if (imports_differ(outcome.layers)) {
-    for (size_t i = 0; i < names.size(); ++i) {
-      TRY_ASSIGN(const auto facts, read_facts(store, job.maps[i].folder));
-      names[i].classes = facts->classes;
-    }
-  }
   return document_of_layers(names, outcome.layers, outcome.document.at("run"));
 }
 
 Result<> store_result(Store& store, const JobRecord& job, const std::string& attempt,
                       const Outcome& outcome) {
   TRY(check_result_bytes(outcome.text_bytes()));
-  TRY_ASSIGN(std::string document, document_of(store, job, outcome));
-  const ResultFile result{std::move(document), outcome.outputs, outcome.entries};
+  const ResultFile result{document_of(job, outcome), outcome.outputs, outcome.entries};
   return write_result(store, result_folder(job.id, attempt), result);
 }
 

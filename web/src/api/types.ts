@@ -161,6 +161,7 @@ export interface Subject {
 export interface ClassResult extends Subject {
   class: number;
   name?: string;
+  colour?: string;
 }
 
 export interface Census {
@@ -174,10 +175,12 @@ export interface Run {
   job?: CensusRequest;
   map?: { import_rules?: string };
   inputs?: Inputs;
-  /** Of several maps: the codes that their imports have given to different land. */
+  /** What the map's codes mean, and which it holds. */
+  scheme?: { left_out?: number[] };
+  held?: object;
+  /** Of several maps: the codes that may be different land in two of them, and a sentence for each. */
   unlike_classes?: number[];
-  /** Of a census without names, rules or regions: the products that its classes fit, if any. */
-  legends_that_fit?: string[];
+  why_unlike?: string[];
   seconds: number;
   core_seconds: number;
   tasks?: number;

@@ -4,7 +4,15 @@ import { useMemo, useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
 import { checkSameInputs, keyOfInputs } from "../api/named_inputs";
 import { queryEach } from "../api/query";
-import type { Census, CensusRequest, ClassResult, Layers, Metric, Subject } from "../api/types";
+import type {
+  Census,
+  CensusRequest,
+  ClassResult,
+  Layers,
+  Metric,
+  Run,
+  Subject,
+} from "../api/types";
 import { inTermsOf } from "../form/drawn_place";
 import { requestFor } from "../form/request";
 import { atTheSamePlace } from "../form/same_place";
@@ -23,12 +31,14 @@ import { metricAxis } from "./charts";
 import { save } from "./downloads";
 import { metricOptions, metricsIn } from "./metric_table";
 import type { Reading } from "./reading";
+import { ClassLabel } from "./report";
 import { keyOf } from "./use_live_census";
 
 /** A class in one year. Without a code, it is the whole landscape. */
 interface Point extends Year {
   code?: number;
   name?: string;
+  colour?: string;
   subject?: Subject;
 }
 
@@ -60,63 +70,37 @@ function pointsOf(
     if (!layer.regions) return layer;
     return layer.regions.find((each) => each.region === region) ?? layer.regions[0];
   });
-  // The names of a job's groups go by the codes too, so they settle nothing.
-  const isNamedIn = (layer: Layers["layers"][number], code: number) =>
-    (layer.regions ?? [layer as Census]).some(({ classes }) =>
-      classes.some((each) => each.class === code && each.name),
-    );
-  const unlike = (run.unlike_classes ?? []).filter(
-    (code) => run.job?.group || !layers.every((layer) => isNamedIn(layer, code)),
-  );
+  const unlike = run.unlike_classes ?? [];
   const groups = groupsIn(run.job ?? {});
-  const inYear = (i: number, each: ClassResult): ClassResult => {
-    if (!unlike.includes(each.class)) return each;
-    const rules = (run.maps[i].map ?? run.map)?.import_rules ?? "no rules";
-    return {
-      ...each,
-      name: `${groups[each.class - 1]?.name ?? `Class ${each.class}`}, imported with ${rules}`,
-    };
+  const rules = run.maps.map((own) => {
+    const { map, scheme } = { ...run, ...own };
+    const leftOut = scheme?.left_out?.map((code) => `${code}=nodata`) ?? [];
+    return [map?.import_rules ?? [], leftOut].flat().join() || "no rules";
+  });
+  // An unlike class has a line for each name and each import, and none in a year that lacks it.
+  const inYear = (each: ClassResult, i: number): ClassResult => {
+    if (!unlike.includes(each.class) || new Set(rules).size === 1) return each;
+    const name = groups[each.class - 1]?.name ?? each.name ?? `Class ${each.class}`;
+    return { ...each, name: `${name}, imported with ${rules[i]}` };
   };
-  const censuses = counted.map((census, i) => ({
-    ...census,
-    classes: census.classes.map((each) => inYear(i, each)),
-  }));
-  const classes = censuses.flatMap((census) => census.classes);
-  // A code that two years name differently is two classes, and neither is known in the other's years.
+  const byYear = counted.map(({ classes }, i) => classes.map((each) => inYear(each, i)));
   const areOne = (a: ClassResult, b: ClassResult) =>
-    a.class === b.class && (!a.name || !b.name || a.name.toLowerCase() === b.name.toLowerCase());
+    a.class === b.class && (!unlike.includes(a.class) || a.name === b.name);
   const lines: ClassResult[] = [];
-  for (const each of [...classes.filter(({ name }) => name), ...classes])
+  for (const each of [...byYear.flat().filter(({ name }) => name), ...byYear.flat()])
     if (!lines.some((line) => areOne(line, each))) lines.push(each);
-  // Nor is a class known in a year that has its name under another code.
-  const has = (census: Census, code: number) => census.classes.some((each) => each.class === code);
-  const hasMoved = (line: ClassResult, census: Census) =>
-    !!line.name &&
-    census.classes.some(
-      (other) =>
-        other.name?.toLowerCase() === line.name?.toLowerCase() &&
-        censuses.some((each) => has(each, line.class) && !has(each, other.class)),
-    );
-  return censuses.flatMap((census, i) => [
+  return counted.flatMap((census, i) => [
     { ...years[i], subject: census.landscape },
     ...lines.map((line) => {
-      const own = census.classes.find((each) => each.class === line.class);
-      const isKnown = areOne(own ?? inYear(i, line), line) && (own || !hasMoved(line, census));
-      const subject = isKnown ? (own ?? noneIn(census, line, catalogue)) : undefined;
-      return { ...years[i], code: line.class, name: line.name, subject };
+      const own = byYear[i].find((each) => areOne(each, line));
+      const subject = unlike.includes(line.class) ? own : (own ?? noneIn(census, line, catalogue));
+      return { ...years[i], code: line.class, name: line.name, colour: line.colour, subject };
     }),
   ]);
 }
 
-function warningsAboutNames(points: Point[], unlike: number[] = []): string[] {
-  const lines = points.filter(({ year }) => year === points[0].year);
-  return lines.flatMap(({ code, name }) => {
-    const first = lines.find((each) => each.code === code)!.name;
-    const remedy = unlike.includes(code!)
-      ? "Import all years with the same rules."
-      : "If they are one class, choose one --legend for all years.";
-    return first === name ? [] : `Class ${code} is “${first}”, and in others “${name}”. ${remedy}`;
-  });
+function warningsAboutClasses(points: Point[], { unlike_classes, why_unlike = [] }: Run): string[] {
+  return why_unlike.filter((_, i) => points.some(({ code }) => code === unlike_classes![i]));
 }
 
 function tidyTable(points: Point[]): Blob {
@@ -139,8 +123,15 @@ function TrendChart({
   reading: Reading;
 }) {
   const value = (point: Point) => point.subject?.metrics[metric.name] ?? NaN;
-  const colour = ({ code }: Point) =>
-    code === undefined ? "currentColor" : reading.groups.of(code).colour;
+  // The map's legend has only the classes of the shown year, so the chart names the others.
+  const isOnTheMap = (code: number) => reading.groups.ofClass.some((each) => each?.code === code);
+  const colour = ({ code, colour: own }: Point) =>
+    code === undefined
+      ? "currentColor"
+      : (!isOnTheMap(code) && own) || reading.groups.of(code).colour;
+  const absent = points.filter(
+    ({ map, code }) => map === points[0].map && code !== undefined && !isOnTheMap(code),
+  );
   const title = (point: Point) =>
     `${point.name ?? "Whole landscape"}, ${point.year}: ${number(value(point))}`;
   const years = [...new Set(points.map(({ year }) => year))];
@@ -164,7 +155,19 @@ function TrendChart({
       Plot.dot(points, { x: "year", y: value, fill: colour, r: 2.5, title }),
     ],
   };
-  return <Chart label={`${capital(metric.title)} over the years`} options={options} />;
+  return (
+    <>
+      <Chart label={`${capital(metric.title)} over the years`} options={options} />
+      {absent.length > 0 && (
+        <p class="actions" aria-label="Only in other years">
+          <span class="muted">Only in other years:</span>
+          {absent.map((each) => (
+            <ClassLabel group={{ code: each.code!, name: each.name!, colour: colour(each) }} />
+          ))}
+        </p>
+      )}
+    </>
+  );
 }
 
 function Lines({ points, reading }: { points: Point[]; reading: Reading }) {
@@ -250,7 +253,7 @@ export function Trend({
       );
     return {
       points,
-      warnings: new Set([...warnings, ...warningsAboutNames(points, all.run.unlike_classes)]),
+      warnings: new Set([...warnings, ...warningsAboutClasses(points, all.run)]),
     };
   });
   const named = (point: Point) =>

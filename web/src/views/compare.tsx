@@ -10,7 +10,7 @@ import type { Plane } from "../map/plane";
 import { RegionOutlines } from "../map/region_layers";
 import { RequestChips } from "../result/job_text";
 import { Meaning, metricOptions, metricsIn } from "../result/metric_table";
-import { pairsOf, shareCodes, unlikeClasses } from "../result/class_pairs";
+import { pairingOf, pairsOf, type Pairing } from "../result/class_pairs";
 import { LETTERS, PairBars, PairTable } from "../result/pairs";
 import { useRegionShapes } from "../result/region_report";
 import { ClassLabel } from "../result/report";
@@ -65,7 +65,16 @@ function SideMap({
   );
 }
 
-function Comparison({ sides, all, unlike }: { sides: Side[]; all: Catalogue; unlike: number[] }) {
+/** The second pairing is for a reader who confirms that the maps follow one scheme. */
+function Comparison({
+  sides,
+  all,
+  pairings,
+}: {
+  sides: Side[];
+  all: Catalogue;
+  pairings: Pairing[];
+}) {
   const [a, b] = sides;
   const [ours, theirs] = sides.map(({ job }) => inConventionOf(job.request, all));
   const catalogue = new Map(
@@ -94,11 +103,10 @@ function Comparison({ sides, all, unlike }: { sides: Side[]; all: Catalogue; unl
   useParams({ a: picked[0], b: picked[1], metric: wanted, codes });
   const name = metrics.get(wanted ?? "np")?.name ?? [...metrics.keys()][0];
   const counted = sides.map((side, i) => ({ ...side, census: censuses[i] }));
-  const isComparable = shareCodes(counted[0], counted[1]);
   const isConfirmed = codes === "same";
-  const pairs = pairsOf(counted, all, unlike, isComparable ?? isConfirmed);
+  const pairs = pairsOf(counted, all, pairings.at(isConfirmed ? -1 : 0)!);
   const mustAsk =
-    isComparable === undefined && censuses.some(({ classes }) => classes.some(({ name }) => !name));
+    pairings.length > 1 && censuses.some(({ classes }) => classes.some(({ name }) => !name));
   const landscapes = censuses.map((census) => census.landscape);
   return (
     <div class="page wide">
@@ -195,7 +203,11 @@ function useSide(id: string): { side?: Side; error?: Error } {
 export function CompareView({ ids, catalogue }: { ids: string[]; catalogue: Catalogue }) {
   const [a, b] = [useSide(ids[0]), useSide(ids[1])];
   const sides = a.side && b.side && [a.side, b.side];
-  const unlike = useLoad(sides ? ids.join() : "", async () => sides && unlikeClasses(sides));
-  if (!sides || !unlike.value) return <Awaiting error={a.error ?? b.error ?? unlike.error} />;
-  return <Comparison key={ids.join()} sides={sides} all={catalogue} unlike={unlike.value} />;
+  const { value: pairings, error } = useLoad(sides ? ids.join() : "", async () => {
+    if (!sides) return undefined;
+    const usual = await pairingOf(sides, false);
+    return usual.is_scheme_unknown ? [usual, await pairingOf(sides, true)] : [usual];
+  });
+  if (!sides || !pairings) return <Awaiting error={a.error ?? b.error ?? error} />;
+  return <Comparison key={ids.join()} sides={sides} all={catalogue} pairings={pairings} />;
 }
