@@ -10,3 +10,7 @@ Its cells were right. Without the take-over, the version stayed.
 **Fix.** None was tried. A tripwire that is missing also guards against a paused node of 0.2.0, so a wrong change could lose a map, while this bug loses none.
 
 **Test.** `test_o603_` in `tests/regressions/test_folder_moved_to_a_bucket.py`.
+
+## Since 0.4.0
+
+It is closed: nothing is restored as a copy now that [the guard against 0.2.0 has gone](old-programs.md).
