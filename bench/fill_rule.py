@@ -124,7 +124,7 @@ def trials_of(path: Path, count: int, sides: list[int], shapes: list[str], rando
             yield Trial(path.stem, codes, shape, padding, clip)
 
 
-def is_wrong(trial: Trial, program: str, path: Path) -> bool:
+def question_about(trial: Trial, program: str, path: Path) -> str:
     rows, cols = trial.cells.shape
     raster = gdal.GetDriverByName("GTiff").Create(str(path), cols, rows, 1, gdal.GDT_Int16, ["TILED=YES"])
     raster.SetProjection(osr.GetUserInputAsWKT("EPSG:3035"))
@@ -135,7 +135,13 @@ def is_wrong(trial: Trial, program: str, path: Path) -> bool:
     path.unlink()
     if done.returncode != 0 and "--fill" not in done.stderr:
         raise RuntimeError(done.stderr)
-    return done.returncode != 0 if trial.padding is None else f"--fill {trial.padding} " not in done.stderr
+    return done.stderr if done.returncode != 0 else ""
+
+
+def errors_in(trial: Trial, question: str) -> dict[str, bool]:
+    if trial.padding is None:
+        return {"sound, but asked": bool(question)}
+    return {"clipped, but counted": not question, "asked about another": bool(question) and f"--fill {trial.padding} " not in question}
 
 
 def main() -> None:
@@ -153,14 +159,14 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(4) as pool:
         for path in asked.maps:
             trials = list(trials_of(path, asked.crops, asked.sides, asked.shapes, random))
-            verdicts = [pool.submit(is_wrong, each, asked.program, Path(folder, f"{i}.tif")) for i, each in enumerate(trials)]
+            verdicts = [pool.submit(question_about, each, asked.program, Path(folder, f"{i}.tif")) for i, each in enumerate(trials)]
             for trial, verdict in zip(trials, verdicts, strict=True):
-                kind = "sound, but asked" if trial.padding is None else "clipped, but counted"
                 groups = ["all", f"codes {trial.codes}", f"map {trial.source}"]
                 if trial.padding is not None:
                     groups += [f"shape {trial.shape}", f"padding {'is' if trial.padding == 0 and trial.codes in ('mask', '0 to 2') else 'is not'} a class"]
-                tried.update((kind, group) for group in groups)
-                wrong.update((kind, group) for group in groups if verdict.result())
+                for kind, is_wrong in errors_in(trial, verdict.result()).items():
+                    tried.update((kind, group) for group in groups)
+                    wrong.update((kind, group) for group in groups if is_wrong)
     for key, count in sorted(tried.items()):
         print(f"{key[0]:22}{key[1]:36}{wrong[key]:5} of {count:5}{wrong[key] / count:8.1%}")
 
