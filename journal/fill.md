@@ -119,6 +119,17 @@ Seventeen misses were notches and ragged borders, most of them in a 0 that is a 
 An independent trial, on three further maps and real outlines, then found 25 misses in 400 clips, and 26 questions in 400 sound crops. In 19 misses, own codes such as 10, 20 and 30 happened to fit a product, which excused the padding.
 Now only a product's water is excused, and the seas of MODIS and NALCMS no longer are, since 17 and 18 merely count on.
 
+The final rule, on a new seed of all seven maps and all shapes, so no longer an independent test (`--seed 12 --crops 100`):
+
+| | 0.4.0 | Now |
+|---|--:|--:|
+| Clips that were counted, of 698 | 373 | 12 |
+| Clips that were refused, but for another value | 1 | 5 |
+| Sound crops that were asked about, of 700 | 7 | 112 |
+| Of those, in the map's own codes, of 175 | | 10 |
+
+That is 16% of needless questions, where the aim was 10%. São Tomé gives 62 of them and CORINE 24, since their crops are often a few patches in a sea or in one matrix, which the plain test asks about too. The other five maps give 26 in 500.
+
 ### What went wrong on the way
 
 - Any run of first cells along the hull counted as straight. Random blocks line up with the rim by chance, and so does a pattern. The value must now lie beyond that line.

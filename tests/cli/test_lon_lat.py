@@ -157,11 +157,11 @@ def test_a_whole_pack_on_the_equator_does_not_overflow(cli, pattern):
     cells[9, 9] = 3
     piece = in_degrees(cells, 0, TEN_METRES, west=0)
     gdal.BuildVRT("polar.vrt", [piece], outputBounds=(0, -90, 1, 0)).FlushCache()  # The finest units.
-    cli("import", "polar.vrt", "--to", "imported")
+    cli("import", "polar.vrt", "--to", "imported", "--fill=none")
     window = "--window", "0,0,4096,4096", "--count-boundary"
-    expected = cli.census("polar.vrt", *window, verb="verify")
+    expected = cli.census("polar.vrt", *window, "--fill=none", verb="verify")
     assert cli.census("imported", *window) == expected == cli.census("imported", *window, "--tile", 4096)
-    alone = metrics_of(cli.census(piece, *window, "--metrics", "ca,te,mesh,area_am,perim_am,para_am"))
+    alone = metrics_of(cli.census(piece, *window, "--fill=none", "--metrics", "ca,te,mesh,area_am,perim_am,para_am"))
     assert disagreements(metrics_of(expected), alone, rel=1e-6) == {}
     joined = *window, "--reclass", "2=1", "--grid", 4000
-    assert cli.census("imported", *joined) == cli.census("polar.vrt", *joined)
+    assert cli.census("imported", *joined) == cli.census("polar.vrt", *joined, "--fill=none")

@@ -100,7 +100,7 @@ def test_what_was_filled_in_is_data(answers):
         opened().drop_vars("band").rename("cover").to_netcdf("land.nc")
         dataset = xarray.open_dataset("land.nc", decode_coords="all")
     """, {
-        "[hectares(each) for each in (land.fillna(2), edited, raw, dataset.cover.fillna(2))]": [100] * 4,
+        "[hectares(each, fill='none') for each in (land.fillna(2), edited, raw, dataset.cover.fillna(2))]": [100] * 4,
         "hectares(east(land.fillna(21)))": 90,
         "hectares(east(land.where(land == 41, 21)))": 90,
         "hectares(east(dataset.cover.fillna(21)))": 90,

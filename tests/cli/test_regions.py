@@ -27,7 +27,7 @@ def check_against_gdal_rasterize(cli, regions, *job):
     result = cli.census("map.tif", "--regions", regions, *job)
     for region in result["regions"]:
         alone = cut_out("map.tif", regions, region["region"], "alone.tif")
-        assert landscape_of(region) == landscape_of(cli.census(alone, *job)), region["region"]
+        assert landscape_of(region) == landscape_of(cli.census(alone, *job, "--fill=none")), region["region"]
     return result
 
 
@@ -82,6 +82,7 @@ def test_the_patch_table_names_each_patchs_region(cli):
         cli(
             "run",
             cut_out("map.tif", "r.gpkg", name, "alone.tif"),
+            "--fill=none",
             "--edge-depth",
             1,
             "--patches",

@@ -19,7 +19,7 @@ def with_land(new_cluster):
 
 def add_map(cluster, name, cells):
     file = small_maps.write_map(Path(f"{name}.tif").resolve(), cells, (500_000, 30, 0, 5_030_000, 0, -30), "EPSG:32633")
-    cluster.run("import", file, "--name", name)
+    cluster.run("import", file, "--name", name, "--fill=none")
 
 
 def shape(kind, coordinates):
