@@ -71,6 +71,8 @@ def is_in_doubt_alone(layer: Any, contents: Contents, mapping: dict[str, Any] | 
     is_from_a_map = was_once_read(layer) or mapping == {} or "GeoTransform" in (mapping or {})
     if contents.is_binary:
         return is_from_a_map or not contents.gap_count
+    if _has_outgrown_its_nodata(layer) and (contents.has_two_values or (layer.dtype.kind != "f" and not contents.gap_count)):
+        return True
     # xarray.where drops the attributes and the CRS, and gives two values in 64 bits.
     is_wide = layer.dtype.itemsize == 8
     if contents.gap_count:
@@ -98,6 +100,12 @@ def _has_type_of_a_masked_map(layer: Any) -> bool:
     """The declared no-data value keeps the type of the map's cells."""
     declared = np.asarray(layer.attrs.get("_FillValue", layer.dtype.type(0)))
     return bool(layer.dtype == type(layer)(declared).where(False).dtype)
+
+
+def _has_outgrown_its_nodata(layer: Any) -> bool:
+    """Arithmetic on a comparison gives cells of 64 bits, which no mask makes of a narrower map."""
+    declared = np.asarray(layer.attrs.get("_FillValue", layer.dtype.type(0)))
+    return declared.dtype.itemsize < layer.dtype.itemsize == 8 and not _has_type_of_a_masked_map(layer)
 
 
 def is_in_doubt_beside_file(layer: Any, contents: Contents, file: Any, band: int) -> bool:

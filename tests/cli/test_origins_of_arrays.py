@@ -93,6 +93,23 @@ def test_an_array_that_was_loaded_cut_masked_or_resampled_is_counted(answers, ma
     })
 
 
+def test_v801_a_comparison_that_was_turned_into_numbers_needs_a_confirmation(answers):
+    answers("""
+        write("zero.tif", np.where(rows < 40, 0, full), nodata=0)
+        write("two.tif", np.where(rows < 40, 255, np.where(full == 41, 41, 21)))
+        land = opened()
+    """, {
+        "hectares(east((land == 41) * 5))": "nodata=",
+        "hectares(east((land == 41) + 2.0))": "nodata=",
+        "hectares(((land > 15) + 2 * (land > 30) + 1).coarsen(x=2, y=2).max())": "nodata=",
+        "hectares((opened('zero.tif') == 41) * 5)": "nodata=",
+        "hectares(east(((land == 41) * 5).where(land != 255)), nodata='none')": 54,
+        "hectares(east(opened('two.tif')))": 54,
+        "hectares(land.astype(float).where(land != 255))": 60,
+        "hectares(land.astype(int))": 60,
+    })
+
+
 def test_what_was_filled_in_is_data(answers):
     answers("""
         land, edited, raw = opened(masked=True), opened(masked=True).load(), opened().load()
