@@ -31,6 +31,14 @@ def test_items_of_several_years_are_refused(cli, dates):
     assert "3 dates, from 2021-01-01 to 2023-01-01" in cli.refusal("run", items)
 
 
+@pytest.mark.parametrize("dates, words", [
+    (YEAR | {"start_datetime": "2001-01-01T00:00:00Z"}, "2 dates, from 2021-12-31 to 2022-12-31"),
+    (INSTANT | {"start_datetime": "2001-01-01T00:00:00Z", "end_datetime": "2023-12-31T00:00:00Z"}, "2 dates, from 2021 to 2022"),
+])
+def test_v805_so_are_those_that_begin_on_one_day(cli, dates, words):
+    assert words in cli.refusal("run", save_items([item(year, dates) for year in (2021, 2022)]))
+
+
 def test_the_dates_of_another_collection_do_not_count(cli):
     save_items([item(2021, INSTANT, "early"), item(2023, INSTANT, "late")])
     assert cli.census('STACIT:"items.json":collection=late')["digest"] == cli.census("2023.tif")["digest"]

@@ -65,18 +65,23 @@ std::set<std::string> dates_of_items(const std::string& collection,
             filters.find(fmt::format(",{}={},", key, value.get<std::string>())) != filters.npos);
   };
   const Json root = parse_items(collection);
-  std::set<std::string> dates;
+  std::array<std::set<std::string>, 3> dates;  // First days, last days, and years.
   for (const Json& item : member_of(root, "features")) {
-    const Json& start = member_of(member_of(item, "properties"), "start_datetime");
-    const Json& date =
-        start.is_string() ? start : member_of(member_of(item, "properties"), "datetime");
-    if (date.is_string() && passes("collection", member_of(item, "collection")) &&
-        std::ranges::any_of(names_of_maps(item, skipped),
-                            [&](const std::string& name) { return passes("asset", name); })) {
-      dates.insert(date.get<std::string>().substr(0, 10));
+    if (!passes("collection", member_of(item, "collection")) ||
+        std::ranges::none_of(names_of_maps(item, skipped),
+                             [&](const std::string& name) { return passes("asset", name); })) {
+      continue;
     }
+    const auto note = [&](size_t kind, const char* key, size_t letters) {
+      const Json& date = member_of(member_of(item, "properties"), key);
+      if (date.is_string()) dates[kind].insert(date.get<std::string>().substr(0, letters));
+      return date.is_string();
+    };
+    if (!note(0, "start_datetime", 10)) note(0, "datetime", 10);
+    note(1, "end_datetime", 10);
+    note(2, "datetime", 4);  // The tiles of one period may each have a day of their own.
   }
-  return dates;
+  return std::ranges::max(dates, {}, [](const auto& each) { return each.size(); });
 }
 
 std::string moved_apart(const std::string& collection, const std::set<std::string>& skipped,
