@@ -65,6 +65,22 @@ Result<Job> read_job(Json request) {
   return job;
 }
 
+namespace {
+
+// Without a CRS, the same coordinates may have been declared in two units.
+Result<> check_same_cell_size(const MapInfo& map, const MapInfo& other) {
+  if (!map.crs_wkt.empty() || !map.cell.known || !other.cell.known ||
+      std::abs(map.cell.width_m / other.cell.width_m - 1) < 1e-3) {
+    return {};
+  }
+  return fail(Problem::bad_input,
+              "The maps have the same coordinates, but one has cells of {:g} m and the other of "
+              "{:g} m; give both the same --cell-size, or import them with it.",
+              map.cell.width_m, other.cell.width_m);
+}
+
+}  // namespace
+
 Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
   TRY_ASSIGN(const bool share_a_crs, is_same_crs(map.crs_wkt, other.crs_wkt));
   if (share_a_crs && map.rect() == other.rect() &&
@@ -109,7 +125,10 @@ Result<> check_may_have_layers(const Job& job) {
 Result<Cost> fit_job(Job& job, std::span<const MapInfo> as_opened) {
   const Analysis& analysis = analysis_of(job);
   TRY(check_map_count(job, as_opened.size()));
-  for (const MapInfo& other : as_opened.subspan(1)) TRY(check_same_grid(as_opened.front(), other));
+  for (const MapInfo& other : as_opened.subspan(1)) {
+    TRY(check_same_grid(as_opened.front(), other));
+    TRY(check_same_cell_size(as_opened.front(), other));
+  }
   std::vector<MapInfo> maps(as_opened.begin(), as_opened.end());
   for (const MapInfo& map : maps) TRY(check_legend(job, map));
   TRY(fit_to_map(job, maps.front()));

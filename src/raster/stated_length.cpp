@@ -158,8 +158,14 @@ bool is_read_rightly(std::string_view word, bool has_floats, bool is_esris) {
                         (is_esris && word == "null"));
 }
 
-// GDAL notices any missing value but the last. Each line of the header starts with a key, and no
-// key is "nan", "null" or "inf".
+// `word` is in lower case. A byte beyond ASCII may be of a byte order mark, and XYZ has comments.
+bool begins_a_line_of_the_header(std::string_view word) {
+  const auto first = static_cast<unsigned char>(word[0]);
+  return (std::isalpha(first) != 0 || first > 127 || first == '/' || first == '"') &&
+         word != "null" && !word.starts_with("nan") && !word.starts_with("inf");
+}
+
+// GDAL notices any missing value but the last, and no surplus. An XYZ file states no size.
 Result<> check_values_of_ascii_grid(GDALDatasetH dataset) {
   constexpr size_t longest_word_bytes = 24;
   const std::string path = main_file_of(dataset);
@@ -169,6 +175,7 @@ Result<> check_values_of_ascii_grid(GDALDatasetH dataset) {
   const uint64_t needed = rect_of(band).cell_count();
   const bool has_floats = GDAL(GDALDataTypeIsInteger)(GDAL(GDALGetRasterDataType)(band)) == 0;
   const bool is_esris = driver_of(dataset) == "AAIGrid";
+  const bool is_xyz = driver_of(dataset) == "XYZ";
   std::string piece(1 << 20, '\0');
   std::string word;
   std::string key;  // Of this line of the header.
@@ -178,18 +185,20 @@ Result<> check_values_of_ascii_grid(GDALDatasetH dataset) {
   const auto end_word = [&] {
     const std::string lower = in_lower_case(word);
     if (is_in_header && key.empty()) {
-      is_in_header = std::isalpha(static_cast<unsigned char>(word[0])) != 0 && lower != "null" &&
-                     !lower.starts_with("nan") && !lower.starts_with("inf");
+      is_in_header = begins_a_line_of_the_header(lower);
       if (is_in_header) return void(key = lower);
     }
     const bool is_marker = (key == "nodata_value" || key == "null:") && lower != "nan";
-    if ((is_in_header ? is_marker : values++ < needed) && misread.empty() &&
-        !is_read_rightly(lower, has_floats, is_esris)) {
-      misread = word;
-    }
+    const bool is_sound = is_read_rightly(lower, has_floats, is_esris);
+    // Words after the last cell are never read.
+    const bool is_value = !is_in_header && (is_xyz || is_sound || values < needed);
+    if (is_value) ++values;
+    if ((is_value || is_marker) && !is_sound && misread.empty()) misread = word;
   };
   const auto add = [&](char letter) {
-    if (letter > ' ') return word.size() < longest_word_bytes ? word.push_back(letter) : void();
+    if (static_cast<unsigned char>(letter) > ' ' && !(is_xyz && (letter == ',' || letter == ';'))) {
+      return word.size() < longest_word_bytes ? word.push_back(letter) : void();
+    }
     if (!word.empty()) end_word();
     if (letter == '\n' || letter == '\r') key.clear();
     word.clear();
@@ -204,7 +213,13 @@ Result<> check_values_of_ascii_grid(GDALDatasetH dataset) {
                 "each {1} with -9999, and pass --nodata -9999.",
                 without_remote_prefix(path), misread);
   }
-  if (values >= needed) return {};
+  if (values == needed || is_xyz) return {};
+  if (values > needed) {
+    return fail(
+        Problem::bad_input,
+        "{} has {} values, but its header says {}; correct its numbers of columns and rows.",
+        without_remote_prefix(path), values, needed);
+  }
   return fail(Problem::bad_input,
               "{} is cut short: it has {} of its {} values; fetch or export it again.",
               without_remote_prefix(path), values, needed);
@@ -245,7 +260,9 @@ Result<> check_raw_bands(GDALDatasetH vrt) {
 
 Result<> check_stated_length(GDALDatasetH dataset) {
   const std::string driver = driver_of(dataset);
-  if (driver == "AAIGrid" || driver == "GRASSASCIIGrid") return check_values_of_ascii_grid(dataset);
+  if (driver == "AAIGrid" || driver == "GRASSASCIIGrid" || driver == "XYZ") {
+    return check_values_of_ascii_grid(dataset);
+  }
   if (driver == "VRT") return check_raw_bands(dataset);
   const bool is_sqlite = driver == "GPKG" || driver == "MBTiles" || driver == "Rasterlite";
   if (driver != "ENVI" && driver != "netCDF" && driver != "PCRaster" && !is_sqlite) return {};

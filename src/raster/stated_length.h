@@ -7,7 +7,8 @@
 namespace patchcensus {
 
 // Passes any other format than ENVI, classic netCDF, PCRaster, SQLite, the ASCII grids, and a VRT
-// that describes a raw file. An ASCII grid is also refused for a word in place of a number.
+// that describes a raw file. An ASCII grid or an XYZ file is also refused for a word in place of a
+// number.
 [[nodiscard]] Result<> check_stated_length(GDALDatasetH dataset);
 
 }  // namespace patchcensus

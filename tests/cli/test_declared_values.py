@@ -130,6 +130,33 @@ def test_a_text_grid_of_floats_may_hold_the_words_that_gdal_reads(cli, word):
     assert cells_of(cli.census(text_grid(f"{ESRI}NODATA_value {word}\n", cells, word))) == counts(cells[disc()])
 
 
+@pytest.mark.parametrize("side", ["ncols", "nrows"])
+def test_v803_a_text_grid_with_more_values_than_its_header_says_is_refused(cli, side):
+    head = ESRI + "NODATA_value -9999\n"
+    assert "10000 values, but its header says 9900" in cli.refusal(
+        "run", text_grid(head.replace(f"{side} 100", f"{side} 99"), squares([0, 1]), "-9999"))
+    path = Path(text_grid(head, squares([0, 1]), "-9999"))
+    path.write_text(path.read_text() + "END\n\x1a")
+    assert cells_of(cli.census(path)) == counts(squares([0, 1])[disc()])
+
+
+def test_v804_a_typographic_minus_is_not_class_0(cli):
+    word = "\N{MINUS SIGN}9999"
+    Path("map.asc").write_text(ESRI + "NODATA_value -9999\n" + " ".join(["1", word, "2", "0"] * 2500), encoding="utf-8")
+    assert f"the word {word}," in cli.refusal("run", "map.asc")
+
+
+@pytest.mark.parametrize(("head", "gap"), [("x,y,z\n", ","), ("", " "), ("x;y;cover\n", ";")])
+def test_v804_na_in_an_xyz_file_is_not_class_0(cli, head, gap):
+    cells = squares([0, 1])
+    text = head + "".join(f"{500015 + 30 * col}{gap}{5799985 - 30 * row}{gap}{value}\n"
+                          for (row, col), value in np.ndenumerate(np.where(disc(), cells.astype(str), "NA")))  # fmt: skip
+    Path("map.xyz").write_text(text.replace("NA", "-9999", 1))
+    assert "the word NA," in cli.refusal("run", "map.xyz")
+    Path("map.xyz").write_text(text.replace("NA", "-9999"))
+    assert cells_of(cli.census("map.xyz", "--nodata", -9999)) == counts(cells[disc()])
+
+
 def test_u208_a_tables_column_of_classes_counts_for_more_than_its_row_numbers(cli):
     names = {code: f"Cover {code}" for code in (11, 12, 21, 22, 23, 24, 31, 41, 42, 43, 52, 71, 81, 82, 90, 95)}
     fields = "".join(f'<FieldDefn index="{index}"><Name>{title}</Name><Type>{2 * index}</Type><Usage>0</Usage></FieldDefn>'

@@ -178,3 +178,11 @@ def test_u213_two_clips_of_one_grid_are_compared_in_a_box_that_both_cover(cli, r
     assert "same grid" in cli.refusal("change", "before.tif", "smaller.tif", "--bbox", "4000000,2998200,4001800,3000000")
     shifted = save("shifted.tif", later, 0, at=(4e6 + 10, 3e6))
     assert "same grid" in cli.refusal("change", "before.tif", shifted, "--bbox", "4000300,2998500,4001500,2999700")
+
+
+def test_v802_two_dates_in_two_declared_units_are_refused(cli):
+    path = save("bare.tif", squares([1, 2, 3]), epsg=None, cell=(1, 1), at=(0, 50))
+    for folder, size in ("fine", 10), ("coarse", 30), ("same", "0.03km"):
+        cli("import", path, "--to", folder, "--cell-size", size)
+    assert "cells of 10 m and the other of 30 m" in cli.refusal("change", "fine", "coarse")
+    cli("change", "coarse", "same")

@@ -12,8 +12,8 @@ namespace patchcensus {
 [[nodiscard]] std::string item_left_out(const std::string& collection,
                                         const std::set<std::string>& skipped);
 
-// The days on which the items' maps begin, or end, or their years: whichever are the most. `filters`
-// are those in GDAL's name of a subdataset, such as "collection=cover,asset=map".
+// The days on which the items' maps begin, or end, or their years: whichever are the most.
+// `filters` are those in GDAL's name of a subdataset, such as "collection=cover,asset=map".
 [[nodiscard]] std::set<std::string> dates_of_items(const std::string& collection,
                                                    const std::set<std::string>& skipped,
                                                    std::string filters);
