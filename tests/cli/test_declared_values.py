@@ -148,13 +148,14 @@ def test_v804_a_typographic_minus_is_not_class_0(cli):
 
 @pytest.mark.parametrize(("head", "gap"), [("x,y,z\n", ","), ("", " "), ("x;y;cover\n", ";")])
 def test_v804_na_in_an_xyz_file_is_not_class_0(cli, head, gap):
-    cells = squares([0, 1])
+    cells, is_land = squares([0, 1]), disc()
+    is_land[:50] = True  # GDAL does not recognise every such file that has a word in its first lines.
     text = head + "".join(f"{500015 + 30 * col}{gap}{5799985 - 30 * row}{gap}{value}\n"
-                          for (row, col), value in np.ndenumerate(np.where(disc(), cells.astype(str), "NA")))  # fmt: skip
-    Path("map.xyz").write_text(text.replace("NA", "-9999", 1))
+                          for (row, col), value in np.ndenumerate(np.where(is_land, cells.astype(str), "NA")))  # fmt: skip
+    Path("map.xyz").write_text(text)
     assert "the word NA," in cli.refusal("run", "map.xyz")
     Path("map.xyz").write_text(text.replace("NA", "-9999"))
-    assert cells_of(cli.census("map.xyz", "--nodata", -9999)) == counts(cells[disc()])
+    assert cells_of(cli.census("map.xyz", "--nodata", -9999)) == counts(cells[is_land])
 
 
 def test_u208_a_tables_column_of_classes_counts_for_more_than_its_row_numbers(cli):
