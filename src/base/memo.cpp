@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/store_wait.h"
 
 namespace patchcensus {
 namespace {
@@ -159,9 +160,13 @@ Result<Memo::Shared<void>> Memo::get(const std::type_info& type, std::string_vie
   {
     std::unique_lock lock(shelf.mutex);
     if (auto known = state_->use(shelf, sought)) return known;
-    shelf.made.wait_for(lock, patience, [&] {
-      return !shelf.in_making.contains(sought) || shelf.kept.contains(sought);
-    });
+    if (shelf.in_making.contains(sought)) {
+      const StoreWait without_a_core;
+      shelf.made.wait_for(lock, patience, [&] {
+        return !shelf.in_making.contains(sought) || shelf.kept.contains(sought) ||
+               StoreWait::is_refused();
+      });
+    }
     if (auto known = state_->use(shelf, sought)) return known;
     const Unmetered unmetered;
     if (shelf.in_making.insert(sought).second) turn.reset(&sought);

@@ -52,6 +52,9 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
       leads_(runtime),
       pools_(settings_.plan.pools) {
   runtime.members_of = [this](uint32_t pool) { return pools_.members_of(pool); };
+  runtime.on_store_wait = [this](const std::string& job_id) {
+    if (on_store_wait) on_store_wait(job_id);
+  };
   tick();
 }
 
@@ -278,7 +281,8 @@ void Driver::on_message(Lane lane, std::string bytes) {
 }
 
 void Driver::on_presence(Lane lane, const Presence& worker) {
-  if (worker.leaving) {
+  // While this node has the folder, other workers probably have it too.
+  if (worker.leaving && !(worker.takes_queries && runtime_.is_store_away())) {
     workers_[lane].erase(worker.name);
     live_pools_.erase(lane);
     // It may have left for the lack of a stamp that a restored store will never have.

@@ -235,6 +235,7 @@ bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
     records_[heartbeat.ticket.part].start_seconds = Seconds(runtime_.loop.now() - started_).count();
   }
   if (wanted && heartbeat.lacks_body) send_body(heartbeat.worker, heartbeat.ticket);
+  if (heartbeat.is_fetching) tell_of_store_wait();
   return wanted;
 }
 
@@ -249,6 +250,7 @@ void Lead::on_report(Message& message) {
     }
     if (failure->ticket.part < slots_.size())
       slots_[failure->ticket.part].on_failure(*failure, now);
+    tell_of_store_wait();
   } else if (const auto* back = std::get_if<HandBack>(&message)) {
     spdlog::debug("job {}: {} hands back part {}", order_.job_id, name_in(back->worker),
                   back->ticket.part);
@@ -453,6 +455,17 @@ std::vector<PartRecord> Lead::timeline() const {
     records[part].done = static_cast<double>(cells) / static_cast<double>(cells_of(part));
   }
   return records;
+}
+
+bool Lead::waits_only_for_store() const {
+  return std::ranges::any_of(slots_, &Slot::waits_for_store) &&
+         std::ranges::all_of(
+             slots_, [](const Slot& slot) { return slot.is_filled() || slot.waits_for_store(); });
+}
+
+void Lead::tell_of_store_wait() const {
+  if (order_.form != OrderForm::job && runtime_.on_store_wait && done_ && waits_only_for_store())
+    runtime_.on_store_wait(order_.job_id);
 }
 
 std::string Lead::waiting_for() const {

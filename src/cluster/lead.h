@@ -34,6 +34,10 @@ struct Runtime {
   // The addresses of a pool's workers. Only a driver knows them.
   std::function<std::vector<std::string>(uint32_t pool)> members_of;
 
+  // For a driver: as in Runner, and as in ClusterStore::is_away.
+  std::function<void(const std::string& job_id)> on_store_wait;
+  std::function<bool()> is_store_away = [] { return false; };
+
   // The key of a control node's newest stamp in the store, or an empty string.
   std::function<std::string()> newest_stamp = [] { return ""; };
 
@@ -69,6 +73,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   [[nodiscard]] uint64_t stored_bytes() const { return effort_.stored_bytes + unanswered_bytes(); }
   [[nodiscard]] uint64_t cells_in_all() const;
   [[nodiscard]] std::string waiting_for() const;
+  [[nodiscard]] bool waits_only_for_store() const;
   [[nodiscard]] std::vector<PartRecord> timeline() const;
 
   [[nodiscard]] bool is_computing() const { return step_ != nullptr; }
@@ -136,6 +141,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void send_body(const std::string& worker, const Ticket& ticket);
   void on_answer(PartAnswer& answer);
   void update_sibling_times();
+  void tell_of_store_wait() const;
   void merge_what_is_ready();
   void combine();
   void merge_arrivals();

@@ -67,7 +67,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
     return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores,
-                    v.warmth, v.is_idle);
+                    v.warmth, v.is_idle, v.takes_queries);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies,

@@ -209,7 +209,8 @@ struct Presence {
   uint64_t news_checksum = 0;  // Of the maps and partners that it was last told of.
   uint32_t cores = 1;
   std::vector<MapWarmth> warmth;
-  bool is_idle = false;  // It has asked for tasks for some seconds, and has had none.
+  bool is_idle = false;        // It has asked for tasks for some seconds, and has had none.
+  bool takes_queries = false;  // It is leaving only because the store's folder is away.
 };
 
 // From a control node that has just reached a lane, to all workers: "send your presence now."

@@ -123,6 +123,9 @@ class Runner {
   virtual void share_ban(const std::string& /*query*/, const Error& /*error*/) {}
   std::function<void(const std::string& query, const Error& error)> on_ban;
 
+  // Told, perhaps often, of a query's piece that only waits for the store.
+  std::function<void(const std::string& job_id)> on_store_wait;
+
   // As the workers last reported it.
   [[nodiscard]] virtual Warmth warmth_of(const std::string& /*map_folder*/) const { return {}; }
 

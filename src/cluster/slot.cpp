@@ -208,6 +208,12 @@ bool Slot::fault_lasts(Instant now) const {
   return now < fault_counts_until_ || time_without_progress(now) > timing::fault_outlasts_retry;
 }
 
+bool Slot::waits_for_store() const {
+  if (filled_ || holders_.empty()) return !filled_ && outages_ > 0;
+  return std::ranges::any_of(holders_,
+                             [](const auto& entry) { return entry.second.latest.is_fetching; });
+}
+
 std::string Slot::waiting_for() const {
   if (seems_lost_ && !filled_) {
     return "A task of this job does not reach the idle workers, and is being sent again; check the "

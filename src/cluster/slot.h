@@ -94,6 +94,7 @@ class Slot {
   // What is wrong with the task, if anything. A wait for busy workers is not, nor is a fault that
   // is over.
   [[nodiscard]] std::string waiting_for() const;
+  [[nodiscard]] bool waits_for_store() const;
 
  private:
   // A worker that has the task.

@@ -43,11 +43,18 @@ void Worker::send_presence(Lane lane) {
   runtime_.engine.send(
       lane, control_address,
       encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number, share_,
-                      news_checksum_, settings_.cores, loader_.warmth(), is_idle}));
+                      news_checksum_, settings_.cores, loader_.warmth(), is_idle, takes_queries_}));
 }
 
 void Worker::leave() {
+  takes_queries_ = false;
   hand_back_if([](const Held& /*held*/) { return true; });
+}
+
+void Worker::leave_but_for_queries() {
+  if (leaving_) return;
+  takes_queries_ = true;
+  hand_back_if([this](const Held& held) { return refuses(held.task.order); });
 }
 
 void Worker::hand_back_if(const std::function<bool(const Held&)>& condition) {
@@ -67,6 +74,7 @@ void Worker::hand_back_if(const std::function<bool(const Held&)>& condition) {
 void Worker::drain(std::function<void()> done) {
   if (std::exchange(is_draining_, true)) return leave();
   when_drained_ = std::move(done);
+  takes_queries_ = false;
   for (auto& [lane, pulls] : pulls_) {
     for (const Queue queue : std::exchange(pulls, {})) runtime_.engine.stop_pulling(lane, queue);
   }
@@ -78,6 +86,7 @@ void Worker::drain(std::function<void()> done) {
 
 void Worker::come_back() {
   if (is_draining_ || !std::exchange(leaving_, false)) return;
+  takes_queries_ = false;
   for (const auto& [lane, pulls] : pulls_) send_presence(lane);
   pull_what_we_can();
 }

@@ -69,6 +69,9 @@ class Worker final : public EngineListener {
   void leave();
   void come_back();
 
+  // While the store's folder is away. A query writes nothing, and the cache may have what it needs.
+  void leave_but_for_queries();
+
   // Leaves for good, but first finishes the leaves that it runs and the queries that it leads.
   // A second call hands those back too.
   void drain(std::function<void()> done);
@@ -83,10 +86,11 @@ class Worker final : public EngineListener {
 
  private:
   // A leaf has no place among running_leaves_ while it hangs. Nor has that of a small query while
-  // it waits for the store, or cold pieces would keep warm ones from idle cores.
+  // it waits for the store, or cold pieces would keep warm ones from idle cores. Any other leaf
+  // keeps its place then, for the sake of its memory, but queries may pass it.
   struct LeafPlace {
     std::optional<std::list<Order>::iterator> running;
-    bool is_fetching = false;
+    bool is_fetching = false;  // It waits for the store.
   };
 
   struct Held {
@@ -117,6 +121,9 @@ class Worker final : public EngineListener {
   using Holdings = std::list<Held>;
 
   // worker.cpp
+  [[nodiscard]] bool refuses(const Order& order) const {
+    return leaving_ && !(takes_queries_ && order.form != OrderForm::job);
+  }
   void announce();
   void send_presence(Lane lane);
   void hand_back_if(const std::function<bool(const Held&)>& condition);
@@ -174,7 +181,11 @@ class Worker final : public EngineListener {
   void start_leaf_if_it_may(Held& held);
   void run_leaf(Held& held);
   [[nodiscard]] bool yields_the_store(const Order& order) const;
+  [[nodiscard]] bool has_turn_here(const Order& order) const;
+  [[nodiscard]] bool may_wait_for_store(const Order& order, bool is_waiting);
+  [[nodiscard]] bool only_waits_for_store(const Held& held) const;
   void on_store_wait(LeafPlace& place, const Order& order, bool is_waiting);
+  void end_fetching(LeafPlace& place, const Order& order);
   void take_place(LeafPlace& place, const Order& order);
   void leave_place(LeafPlace& place, const Order& order);
   [[nodiscard]] bool awaits_memory(const Order& order) const;
@@ -193,8 +204,11 @@ class Worker final : public EngineListener {
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::list<Order>
-      running_leaves_;  // Even those that have been called off, but none that has hung.
-  uint32_t fetching_leaves_ = 0;
+      running_leaves_;            // Even those that have been called off, but none that has hung.
+  uint32_t fetching_leaves_ = 0;  // Of small queries.
+  std::set<const Order*> fetching_in_place_;  // Among running_leaves_.
+  std::array<std::atomic<uint32_t>, 2>
+      waits_of_queries_{};  // By urgency. Leaves' threads count them.
   uint64_t leaves_begun_ = 0;
   HungLeaves hung_leaves_;
   std::set<std::string> jobs_computing_;
@@ -212,6 +226,7 @@ class Worker final : public EngineListener {
 
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
+  bool takes_queries_ = false;  // Although it is leaving.
   bool is_draining_ = false;
   std::function<void()> when_drained_;
   bool is_over_budget_ = false;  // Its memory, as of the last tick.

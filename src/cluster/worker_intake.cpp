@@ -81,9 +81,9 @@ void Worker::on_task(Lane lane, Delivery delivery) {
 void Worker::on_direct_task(Lane lane, Task task) {
   if (!pulls_.contains(lane)) return;
   if (Held* const held = find(task)) return send_heartbeat(*held);
-  if (leaving_ || (task.is_spare && !has_core_for_spare(task.order))) {
-    return runtime_.engine.send(lane, task.reply_to,
-                                encode(HandBack{runtime_.address, task.ticket, !leaving_}));
+  if (refuses(task.order) || (task.is_spare && !has_core_for_spare(task.order))) {
+    return runtime_.engine.send(
+        lane, task.reply_to, encode(HandBack{runtime_.address, task.ticket, !refuses(task.order)}));
   }
   if (task.lacks_body || !task.branch.is_leaf() || task.order.form == OrderForm::job)
     return take(lane, no_queue, std::move(task));
@@ -116,7 +116,7 @@ uint32_t Worker::load_like(const Order& order) const {
 // again.
 void Worker::take(Lane lane, Queue queue, Task task) {
   if (!pulls_.contains(lane) || find(task) != nullptr) return carry_on_after({});
-  if (leaving_) {
+  if (refuses(task.order)) {
     task.is_copy = true;
     task.may_be_referred = false;
     return runtime_.engine.enqueue(lane, queue, encode(task));

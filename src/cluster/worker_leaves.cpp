@@ -3,19 +3,31 @@
 
 #include "analyses/request_tail.h"
 #include "base/memory_ceiling.h"
+#include "base/process_memory.h"
 #include "base/store_wait.h"
 #include "base/working_for.h"
 #include "cluster/worker.h"
+#include "store/circuit_breaker.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr uint32_t most_fetching_leaves_per_core = 8;
+bool is_small_query(const Order& order) {
+  return order.urgent && order.form != OrderForm::job;
+}
+
+// Each has a thread, whose whole stack RLIMIT_DATA would count. 32 let a core answer 100 queries a
+// second that each wait 0.3 s. A large query's leaf may hold much memory.
+uint32_t most_waits_per_core(const Order& order) {
+  if (!order.urgent) return 2 * most_leaves_per_core;
+  static const bool has_data_limit = data_limit_bytes() != UINT64_MAX;
+  return has_data_limit ? 8 : 32;
+}
 
 // A user's small queries have an account of processor time to themselves. Otherwise the farms of a
 // portal would run at a low priority because of its states.
 std::string payer_of(const Order& order) {
-  return order.urgent && order.form != OrderForm::job ? order.user + "\nsmall" : order.user;
+  return is_small_query(order) ? order.user + "\nsmall" : order.user;
 }
 
 }  // namespace
@@ -25,7 +37,23 @@ void Worker::start_leaf_if_it_may(Held& held) {
   if (awaits_memory(order)) return;
   if (settings_.is_behind_with_sending()) return;  // We look again at its next heartbeat.
   if (loader_.holds_back(order, running_leaves_) || yields_the_store(order)) return;
-  if (has_turn(order, running_leaves_, settings_.cores)) run_leaf(held);
+  if (has_turn_here(order)) run_leaf(held);
+}
+
+// A small query passes the leaves that wait for the store. A large one does so only while the store
+// is silent, since they would otherwise soon compute side by side.
+bool Worker::has_turn_here(const Order& order) const {
+  if (has_turn(order, running_leaves_, settings_.cores)) return true;
+  if (order.form == OrderForm::job || fetching_in_place_.empty()) return false;
+  if (!order.urgent && settings_.store_silence() < store_silence_limit) return false;
+  std::list<Order> computing;
+  for (const Order& other : running_leaves_) {
+    if (fetching_in_place_.contains(&other)) continue;
+    Order& outline = computing.emplace_back();
+    std::tie(outline.user, outline.urgent, outline.form) =
+        std::tie(other.user, other.urgent, other.form);
+  }
+  return has_turn(order, computing, settings_.cores);
 }
 
 void Worker::run_leaf(Held& held) {
@@ -43,14 +71,14 @@ void Worker::run_leaf(Held& held) {
   held.watch = std::make_shared<LeafWatch>();
   const auto work = [this, compute = runtime_.run_leaf, task, place, watch = held.watch, scope] {
     const StoreWait::Listener on_wait = [&](bool is_waiting) {
+      if (!may_wait_for_store(task->order, is_waiting)) return false;
       MemoryMeter unlimited;
       const MeteredMemory not_the_tasks(unlimited);
       runtime_.loop.after(
           {}, [this, task, place, is_waiting] { on_store_wait(*place, task->order, is_waiting); });
       return true;
     };
-    const StoreWait::Listening listening(goes_direct(task->order) && task->order.urgent ? &on_wait
-                                                                                        : nullptr);
+    const StoreWait::Listening listening(&on_wait);
     const WorkingFor working(task->order.job_id);
     return metered([&] { return compute(*task, *scope, *watch); });
   };
@@ -96,16 +124,44 @@ bool Worker::yields_the_store(const Order& order) const {
   return 4 * std::ranges::count(running_leaves_, false, &Order::urgent) >= settings_.cores;
 }
 
+// On the leaf's thread. A query's leaf that finds too many waiting fails, and its lead tries again.
+// If it waited in its place instead, a silent store would soon have stopped every core.
+bool Worker::may_wait_for_store(const Order& order, bool is_waiting) {
+  if (order.form == OrderForm::job) return true;
+  std::atomic<uint32_t>& waits = waits_of_queries_[order.urgent ? 1 : 0];
+  if (is_waiting && ++waits <= most_waits_per_core(order) * settings_.cores) return true;
+  --waits;
+  return !is_waiting;
+}
+
+// Whether the task is a query's, and others may have its places here and on its control node.
+bool Worker::only_waits_for_store(const Held& held) const {
+  const Order& order = held.task.order;
+  if (order.form == OrderForm::job) return false;
+  const bool is_silent = settings_.store_silence() >= store_silence_limit;
+  if (held.lead) return held.lead->is_computing() ? is_silent : held.lead->waits_only_for_store();
+  return held.watch && held.place->is_fetching && (order.urgent || is_silent);
+}
+
 void Worker::on_store_wait(LeafPlace& place, const Order& order, bool is_waiting) {
-  if (!is_waiting && place.is_fetching) take_place(place, order);
-  if (!is_waiting || !place.running ||
-      fetching_leaves_ >= most_fetching_leaves_per_core * settings_.cores)
-    return;
-  leave_place(place, order);
+  if (!is_waiting && place.is_fetching && !place.running) return take_place(place, order);
+  if (!is_waiting) return end_fetching(place, order);
+  if (!place.running) return;
+  if (is_small_query(order)) {
+    leave_place(place, order);
+    ++fetching_leaves_;
+  } else {
+    fetching_in_place_.insert(&**place.running);
+  }
   place.is_fetching = true;
-  ++fetching_leaves_;
   settings_.count_waiting_thread(payer_of(order), 1);
   carry_on();
+}
+
+void Worker::end_fetching(LeafPlace& place, const Order& order) {
+  if (!std::exchange(place.is_fetching, false)) return;
+  place.running ? void(fetching_in_place_.erase(&**place.running)) : void(--fetching_leaves_);
+  settings_.count_waiting_thread(payer_of(order), -1);
 }
 
 void Worker::take_place(LeafPlace& place, const Order& order) {
@@ -115,10 +171,7 @@ void Worker::take_place(LeafPlace& place, const Order& order) {
 }
 
 void Worker::leave_place(LeafPlace& place, const Order& order) {
-  if (std::exchange(place.is_fetching, false)) {
-    --fetching_leaves_;
-    settings_.count_waiting_thread(payer_of(order), -1);
-  }
+  end_fetching(place, order);
   const auto leaf = std::exchange(place.running, std::nullopt);
   if (!leaf) return;
   if (!is_mostly_idle(running_leaves_.size())) {

@@ -66,8 +66,8 @@ void Worker::send_heartbeat(Held& held) {
   heartbeat.lacks_body = held.task.lacks_body && has_room_for_body(held);
   heartbeat.load = load_like(held.task.order);
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
+  heartbeat.is_fetching = only_waits_for_store(held);
   if (held.watch) {
-    heartbeat.is_fetching = held.place->is_fetching;
     heartbeat.cells_done = held.watch->cells_done;
     heartbeat.stored_bytes = held.watch->stored_bytes;
     const Instant life = runtime_.steps.last_life_of(*held.step);

@@ -128,6 +128,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
   trim_heap_after_bursts(loop);
   Runtime runtime{loop, *engine, workloads, lanes.address};
+  runtime.is_store_away = [store] { return store->is_away(); };
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
   const auto timely_store = with_deadlines_if_folder(store);

@@ -160,7 +160,14 @@ Result<> run_worker_node(const Config& config) {
   worker.leave();
   engine->start(worker);
   const auto on_change = [&](bool is_ours) {
-    loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
+    if (is_ours || !store->is_away()) {
+      return loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
+    }
+    // By then the control nodes know whether they have lost the folder too. Until then, the tasks
+    // that need it fail, and are tried elsewhere.
+    loop.after(750ms, [&] {
+      if (store->is_away()) worker.leave_but_for_queries();
+    });
   };
   const std::jthread store_watch =
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });

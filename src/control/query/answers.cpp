@@ -66,11 +66,9 @@ QueryQueue::Limits limits_of_large(uint32_t cores) {
 }
 
 // Two pieces for each core keep it busy while an answer and the next task are on their way.
-// A piece that reads the store stays many times as long, and takes no core meanwhile.
-QueryQueue::Limits limits_of_small(uint32_t cores, double cold_share) {
+QueryQueue::Limits limits_of_small(uint32_t cores) {
   QueryQueue::Limits limits = limits_of_any(cores);
-  const auto cold_pieces = static_cast<uint64_t>(cores * std::min(32 * cold_share, 8.0));
-  limits.room = 2 * cost_of_piece * (2 * cores + 1 + cold_pieces);
+  limits.room = 2 * cost_of_piece * (2 * cores + 1);
   limits.least_weight = least_weight_of_piece;
   limits.most_weight = cost_of_piece;
   return limits;
@@ -175,9 +173,19 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
 Answers::Answers(Context& context)
     : context_(context),
       small_(context.loop, {1s, 150ms},
-             [this] { return limits_of_small(context_.runner.cores(), cold_share_); }),
+             [this] { return limits_of_small(context_.runner.cores()); }),
       large_(context.loop, {5s, 2s}, [this] { return present_limits_of_large(); }),
-      remembered_(context.settings.request_memory_bytes / 8) {}
+      remembered_(context.settings.request_memory_bytes / 8) {
+  // A piece that waits for the store needs no core, so another takes its place.
+  context.runner.on_store_wait = [this](const std::string& id) {
+    if (const auto piece = started_.find(id); piece != started_.end())
+      piece->second->ticket.reset();
+  };
+}
+
+Answers::~Answers() {
+  context_.runner.on_store_wait = nullptr;
+}
 
 QueryQueue::Limits Answers::present_limits_of_large() const {
   QueryQueue::Limits limits = limits_of_large(context_.runner.cores());
@@ -361,6 +369,7 @@ void Answers::start(const std::shared_ptr<Piece>& piece) {
   Order order = piece->plan->order_of(*piece);
   order.carried += piece->landmarks;
   order.job_id = piece->id = "query-" + context_.surroundings.random_id();
+  started_[piece->id] = piece.get();
   order.submitted_ms = context_.surroundings.wall_clock_ms();
   order.user = piece->account;
   order.urgent = piece->plan->is_small;
@@ -378,6 +387,7 @@ void Answers::withdraw(Piece& piece) {
   piece.is_over = true;
   --pieces_;
   piece.ticket.reset();
+  started_.erase(piece.id);
   for (size_t number = 0; number < piece.layers.size(); ++number) {
     const auto found = in_flight_.find(piece.layer(number).key);
     if (found != in_flight_.end() && found->second.piece == &piece) in_flight_.erase(found);
@@ -403,10 +413,6 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
     const double ratio = took.count() * cells_per_core_second / static_cast<double>(piece.cost + 1);
     large_cost_over_estimate_ =
         std::lerp(large_cost_over_estimate_, std::min(ratio, 2.0), 1.0 / 64);
-  }
-  if (piece.plan->is_small) {
-    cold_share_ =
-        std::lerp(cold_share_, effort.value("store_bytes_read", 0.0) > 0 ? 1.0 : 0.0, 1.0 / 32);
   }
   WholeLayers layers;
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());

@@ -45,6 +45,7 @@ class Answers {
   explicit Answers(Context& context);
   Answers(const Answers&) = delete;
   Answers& operator=(const Answers&) = delete;
+  ~Answers();
 
   // For a query that is not yet planned. If small ones must wait, so must all.
   [[nodiscard]] Result<> check_room(const QueryQueue::Asker& asker) {
@@ -99,7 +100,7 @@ class Answers {
   Context& context_;
   QueryQueue small_;
   QueryQueue large_;
-  double cold_share_ = 0;  // Of the latest small pieces, those that read the store.
+  std::unordered_map<std::string, Piece*> started_;  // By id.
   Memo remembered_;
   std::unordered_map<std::string, LayerInFlight> in_flight_;              // By key.
   std::map<std::pair<std::string, std::string>, Instant> long_visitors_;  // And since when.
