@@ -8,6 +8,7 @@
 #include "base/memory_meter.h"
 #include "base/process_memory.h"
 #include "base/pulse.h"
+#include "base/store_wait.h"
 #include "base/working_for.h"
 #include "net/offload_pool.h"
 
@@ -36,6 +37,8 @@ void side_by_side(size_t count, const std::function<void(size_t)>& work) {
       taken = count;
     }
   };
+  std::optional<StoreWait> wait;
+  if (count > 1) wait.emplace();
   const auto shift = std::make_shared<Shift>();
   const auto help = [&take_turns, shift, pulse = Pulse::of_this_thread(),
                      job = WorkingFor::job_of_this_thread()] {
@@ -53,7 +56,8 @@ void side_by_side(size_t count, const std::function<void(size_t)>& work) {
   MemoryMeter unlimited;
   const MeteredMemory metered(unlimited);
   // RLIMIT_DATA would count each thread's whole stack.
-  const size_t wanted = count > 1 && data_limit_bytes() == UINT64_MAX ? count - 1 : 0;
+  const size_t wanted =
+      wait && !StoreWait::is_refused() && data_limit_bytes() == UINT64_MAX ? count - 1 : 0;
   for (size_t left = wanted; left > 0 && taken < count && spare_threads.try_acquire(); --left) {
     try {
       pool->post(help);
