@@ -37,9 +37,14 @@ They are two members because the years of a product differ only in the second. `
 R used to submit a job on all the maps of a list and cancel it, only to hear admission's verdict. It now sends the results' descriptions to one route, so maps on two clusters and saved legends are compared too
 ([C413](bug-c413-cluster-maps-counted-apart.md)).
 
+## What it did to the size
+
+We expected this code to shrink by over half, and it grew by about 300 lines. The three clients lost 170, and the guesses about products and thresholds went.
+But C++ gained the record, its two formats, and the pairing of two jobs that only the page had. The checks of edits, masks and imports from 0.3.0 were counted in that estimate, and all still have a job to do.
+
 ## Where the verdicts differ
 
-The existing tests hold the old verdicts, so they were run unchanged against the new comparison. These differ:
+The existing tests hold the old verdicts. We changed those that the rule was meant to overturn, and ran the rest as they were. These verdicts differ:
 
 | Inputs | 0.4.0 | Now |
 |---|---|---|

@@ -10,7 +10,7 @@
 namespace patchcensus {
 namespace {
 
-Json member_of(const Json& run, const char* object, const char* name, Json otherwise = {}) {
+Json member_of(const Json& run, const char* object, const char* name, const Json& otherwise = {}) {
   const auto found = run.find(object);
   return found == run.end() || found->is_null() ? otherwise : found->value(name, otherwise);
 }

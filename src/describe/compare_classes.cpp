@@ -69,8 +69,8 @@ void compare_imports(const MapClasses& one, const MapClasses& other, const Class
   std::set<double> named = values_named_in(one.rules);
   named.merge(values_named_in(other.rules));
   std::vector<SourceValue> values = values_of_sources(one, other);
-  std::ranges::stable_partition(values,
-                                [&](const auto& each) { return named.contains(each.value); });
+  std::stable_partition(values.begin(), values.end(),
+                        [&](const auto& each) { return named.contains(each.value); });
   for (const SourceValue& each : values) {
     const Code code = code_to_confirm(each, one, other);
     if (reclassed(terms.rules, each.one) == reclassed(terms.rules, each.other) ||
