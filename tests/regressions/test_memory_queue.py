@@ -20,7 +20,7 @@ def test_b5_waiting_for_room_in_a_workers_memory_does_not_count_against_a_job(sm
 
 def add_strip_and_comb(cluster, tmp_path, vertices, teeth_cols=4096):
     """The comb crosses the whole map. Each of a job's leads and leaves that meets its teeth holds all of it. Returns that job."""
-    cluster.run("import", save_in_tiles(tmp_path / "strip.tif", speckles(2, 16, 2)[:4]), "--name", "strip")
+    cluster.run("import", save_in_tiles(tmp_path / "strip.tif", speckles(2, 16, 2)[:4]), "--name", "strip", "--fill=none")
     teeth = [[30 * teeth_cols * (number % 2), -number * 100 / vertices] for number in range(vertices)]
     ring = [*teeth, [30 * 4096 + 1, -120], [-1, -120], [-1, 0], teeth[0]]
     comb = named_features([("comb", {"type": "Polygon", "coordinates": [ring]})], "map")

@@ -73,7 +73,7 @@ def test_n102_whole_area_holds_areas_beside_any_other_measure(tmp_path, words):
     write_map(tmp_path / "land.tif", two_woods())
 
     def whole_areas(*more):
-        done = run_program("run", "land.tif", "--patches", "rows.csv", "--patch-metrics", "whole_area", "--overwrite", *more)
+        done = run_program("run", "land.tif", "--fill=none", "--patches", "rows.csv", "--patch-metrics", "whole_area", "--overwrite", *more)
         assert done.returncode == 0, done.stderr
         with open(tmp_path / "rows.csv") as table:
             return sorted(float(row["whole_area_ha"]) for row in csv.DictReader(table) if row["class"] == "2")
@@ -99,8 +99,8 @@ def test_n104_zones_on_a_cluster_are_not_told_to_add_the_option_that_was_given(n
     cluster = new_cluster(workers=1)
     for name in ("land", "zones"):
         write_map(tmp_path / f"{name}.tif", two_woods())
-        cluster.run("import", tmp_path / f"{name}.tif", "--name", name)
-    assert run_program("run", "land.tif", "--regions", "zones.tif", "--regions-out", "here.gpkg").returncode == 0
+        cluster.run("import", tmp_path / f"{name}.tif", "--name", name, "--fill=none")
+    assert run_program("run", "land.tif", "--fill=none", "--regions", "zones.tif", "--regions-out", "here.gpkg").returncode == 0
     cluster.run("submit", "land", "--regions", "zones", "--wait")
     done = cluster.run("submit", "land", "--regions", "zones", "--wait", "--regions-out", tmp_path / "there.gpkg",
                        check=False)
@@ -123,7 +123,7 @@ def test_n106_verify_writes_the_table_of_regions_that_run_does_on_a_distorted_ma
     write_map(tmp_path / "far.tif", two_woods(), corner=(X + 4_200_000, Y - 4_000_000))
 
     def table(command, name):
-        done = run_program(command, name, "--grid", 50, "--region-table", "rows.csv", "--overwrite")
+        done = run_program(command, name, "--fill=none", "--grid", 50, "--region-table", "rows.csv", "--overwrite")
         assert done.returncode == 0, done.stderr
         return sorted((tmp_path / "rows.csv").read_text().splitlines())
 
