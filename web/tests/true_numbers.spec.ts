@@ -22,7 +22,7 @@ test("two jobs' classes are paired by what they mean, and not by their numbers",
   await expect(cells(/wood/i)).toHaveText([
     shown(a.classes[1].patches),
     shown(b.classes[0].patches),
-    /%/,
+    "same",
   ]);
   await expect(cells(/towns/).last()).toHaveText("");
   await expect(cells(/fields/).last()).toHaveText("");
