@@ -169,8 +169,9 @@ Result<> FillInquiry::ask(const FillTerms& terms, const MapInfo& map, const Valu
   for (const auto& [value, cells] : values_.cells()) {
     if (!left_out_.contains(value)) open.push_back(value);
   }
-  std::ranges::stable_partition(
-      open, [&](double value) { return FillSuspect(value, values_, terms, map).is_usual(); });
+  std::stable_partition(open.begin(), open.end(), [&](double value) {
+    return FillSuspect(value, values_, terms, map).is_usual();
+  });
   for (const double value : open) {
     const auto question =
         FillSuspect(value, values_, terms, map).question(lie_of[value], sample_.has_every_cell());
