@@ -83,6 +83,10 @@ std::string metadata_item(GDALDatasetH dataset, const char* key, const char* dom
 std::vector<double> further_markers(GDALRasterBandH band) {
   std::vector<double> markers = numbers_in(band, "missing_value");
   std::ranges::copy(numbers_in(band, "nodata"), std::back_inserter(markers));
+  // In Zarr it is an attribute like any other, and may differ from the array's fill value.
+  if (driver_of(GDAL(GDALGetBandDataset)(band)) == "Zarr") {
+    std::ranges::copy(numbers_in(band, "_FillValue"), std::back_inserter(markers));
+  }
   return markers;
 }
 
@@ -263,8 +267,7 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
 
 bool has_zarrs_default_fill(GDALRasterBandH band, const RasterOptions& options) {
   return !options.nodata && driver_of(GDAL(GDALGetBandDataset)(band)) == "Zarr" &&
-         nodata_of(band) == 0 && std::ranges::count(further_markers(band), 0) == 0 &&
-         attribute_of(band, "_FillValue").empty();
+         nodata_of(band) == 0 && std::ranges::count(further_markers(band), 0) == 0;
 }
 
 std::vector<double> leftover_markers(GDALRasterBandH band, const RasterOptions& options) {

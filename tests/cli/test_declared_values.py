@@ -94,7 +94,17 @@ def test_u205_zarrs_default_fill_value_does_not_take_class_0_unasked(cli, dtype)
         assert cells_of(cli.census(path, answer, 0)) == counts(cells[cells != 0])
 
 
-@pytest.mark.parametrize(("codes", "attributes"), [([1, 2, 3], {}), ([0, 1, 2], {"nodata": 0})])
+@pytest.mark.parametrize("fill_value", [None, 0])
+def test_v808_a_zarr_arrays_attribute_for_its_fill_is_heeded(cli, fill_value):
+    cells = squares([1, 2, 3, 7])
+    assert cells_of(cli.census(zarr(cells, fill_value, _FillValue=7))) == counts(cells[cells != 7])
+
+
+def test_v808_nor_does_it_let_the_default_fill_value_take_class_0(cli):
+    assert "fill value" in cli.refusal("run", zarr(squares([0, 1, 2]), 0, _FillValue=255))
+
+
+@pytest.mark.parametrize(("codes", "attributes"), [([1, 2, 3], {}), ([0, 1, 2], {"nodata": 0}), ([0, 1, 2], {"_FillValue": 0})])
 def test_a_fill_value_of_0_needs_no_answer_if_no_cell_holds_it_or_an_attribute_confirms_it(cli, codes, attributes):
     cells = squares(codes)
     assert cells_of(cli.census(zarr(cells, fill_value=0, **attributes))) == counts(cells[cells != 0])
