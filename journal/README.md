@@ -210,6 +210,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The thirteenth check of the promises](promise-check-13.md)
 - [Breaking the last fixes of the clients](breaking-the-last-fixes-of-clients.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
+- [A second reading of the four rules](second-reading-0.5.md)
 - [The fourteenth check of the promises](promise-check-14.md)
 - [The second independent test of the operator's tools in 0.4.0](testing-backups-of-a-running-store.md)
 - [The independent test of plain use](testing-plain-use.md)

@@ -1,0 +1,77 @@
+# A second reading of the four rules
+
+A reader who wrote none of the code read the tests that changed since 0.4.0, judged each refusal that became a number, and tried other inputs.
+That found eight wrong answers. Seven are mended, and V807 is open.
+The rule for fill misses 3.5% of the clips on maps that it had not seen, where the aim was 2%.
+
+## Wrong answers
+
+| Id | What went wrong | Now |
+|---|---|---|
+| V801 | `((land == 41) * 5).where(park)` counted the map's no-data as class 0. | Asked about. Its cells have 64 bits, and the no-data value that it inherited has fewer. |
+| V802 | `change` took two imports with the same coordinates and different `--cell-size`, and used the first one's. | Refused. |
+| V803 | A text grid with more values than its header says was counted, sheared or cut. | Refused. |
+| V804 | `NA` in an XYZ file, and a typographic minus in a text grid, became class 0. | Refused. |
+| V805 | STAC items that begin on one day but end in several years, or have dates in several, became one map. | Refused. |
+| V806 | The new client sent a reserved code for a tile's no-data, which a cluster of 0.4.0 stored as a class. | That cluster refuses the request. |
+| V807 | A mosaic's missing tile is counted if its fill is a class too, as 0 is in a mask. | **Open.** Its edges are level, but so are those of many sound drawings, and a lower threshold was not tried. |
+| V808 | A Zarr array's attribute `_FillValue` was ignored. It also let the default fill value 0 take class 0 unasked. | Heeded. |
+
+## Tests that went or changed
+
+| Change | Verdict |
+|---|---|
+| Pending jobs of 0.2.0, 0.3.0 and 7bab56d9 | Rightly deleted with [their code](old-programs.md). Those that moved to 0.4.0 are stricter, since they no longer accept a failure. |
+| A pending `import --from` that the upgrade then runs | Lost with a test of 0.3.0. `test_pending_of_every_kind.py` restores it, and adds uploads, URLs, synthetic maps, long requests and other analyses. All give what a fresh job does. |
+| The paused collector of 0.2.0 | Rightly deleted with its guard, but **P264 is weaker**: a node of 0.2.0 must now lose its access first. |
+| K104, and the dispatcher's transcripts | Stricter: jobs must end while pulls are still lost. No limit, seed or workload changed in the fault trials or the simulator. |
+| Objects, classes and units | Each changed case follows from a verdict below. The seeded comparison of import rules moved to `compare_classes_test.cpp`, with 3,000 seeds for 5,000 and an exact oracle for all of them. |
+| Fill | Drawn maps got `--fill none`, and islands in one's own codes now expect the question. No refusal of padding became a number. |
+
+A pending job of 0.4.0 keeps the meaning that 0.4.0 documented. So a pending correction still erases cells with its tile's no-data.
+
+## Refusals that became numbers
+
+| Rule | Accepted | Rejected |
+|---|---|---|
+| Classes | All nine. In each, one list of rules gives both maps, or the user has named the codes alike. | None |
+| Objects | What was filled in, and whatever equals a masked or resampled array in cells, type, attributes and encoding | A comparison that was turned into numbers, where its type shows it (V801) |
+| Fill | Padding that regions leave out, and the exemptions for drawings and small maps | The excuse for any class of a product. Only water has it now. |
+| Units | All seven. A declared unit is believed, so kilometres under a CRS in metres are counted as metres. | None |
+
+These stay silent, since each equals an object that must be counted:
+
+- `(land // 10).where(park)` without `masked=True`. The rule for fill asks about its 25 if that lies round the land, but not if it is scattered.
+- `((land == 41) + 1).where(park)` with `masked=True`. It equals a masked map of two classes in 64 bits.
+- A masked array whose file had a mask band, or a side file with a class "No data".
+- `(land == 41) * 5` of a map whose no-data is 0, after `rio.clip` or `rio.reproject`. Those give the no-data value the new type, so class 0 is left out, with a warning.
+- In terra, a result of `%in%` that was masked or turned into numbers. It equals `land == 41`.
+
+We first meant to ask about every array that is wider than its no-data value. That would refuse `land.astype(float).where(land != 255)`, so floats are asked about only if they hold two values.
+
+## Fill on other maps
+
+The maps were GLCNMO, the Köppen-Geiger zones, and a Landsat scene in seven clusters. Crops of 50 to 420 cells a side kept their codes or got one of five recodings.
+Half were clipped to Dutch municipalities, countries, a tilted scene, basins, a river's buffer, a ring, or a mosaic without some tiles. The padding was 0, 255, -1, 99, the next code or a class.
+
+| Draw | Clips missed | Sound crops asked about |
+|---|--:|--:|
+| The first, before only water was excused | 25 of 400 | 26 of 400 |
+| A fresh one, afterwards | **14 of 400** | 39 of 400 |
+| Of that, padding that is no class | 2 of 314 | |
+| Of that, missing tiles (V807) | 9 of 39 | |
+
+Four of the other five misses have codes such as 10, 20 and 30, which fit a product, and are padded with one of those. Of the 39 questions, 36 are about the smooth zones of climate.
+
+## Other inputs
+
+| Kind | Tried | Result |
+|---|---|---|
+| Classes | 600 random pairs of imports, of four types, from files, folders, VRTs, second imports and corrections, against NumPy | No wrong pair and no wrong count. Of the last 300, 4 were refused needlessly. With `--fill none` an import may record no values. |
+| Classes on a cluster | Eight pairs as a change, and as a trend of a job and of a query; seven masks | All right or refused, against NumPy and SciPy |
+| Python | 22 computations, each followed by six steps, masked or not | V801, and the list above |
+| R | 64 objects of terra and stars | The list above |
+| Units | About 50 declarations, and seven jobs in four spellings of one cell size | V802. A map without a CRS whose latitudes are its x and whose longitudes pass 90 is taken in metres, with a warning. |
+| netCDF, Zarr and text | About 45 files | V803, V804 and V808. A Zarr array's `valid_range` is not applied. |
+| STAC, and `import --from` | Eight collections; overlapping sparse tiles | V805 and V806 |
+| Signing out | A duplicated tab that was away, a remembered token, no network, and a restarted browser | No tab came back, and none sent the token. |
