@@ -20,6 +20,8 @@ TYPES = {
     "integer": ("int", "number"),
     "number": ("float", "number"),
     "text": ("str", "string"),
+    "texts": ("str | Iterable[str]", "string | string[]"),
+    "years": ("str | range", "string"),
     "names": ("str | Iterable[str]", "string[]"),
     "classes": ("Iterable[int]", "number[]"),
     "window": ("Iterable[int]", "Rect"),

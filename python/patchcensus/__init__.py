@@ -10,7 +10,7 @@ from .changes import Change
 from .client import Client, Job
 from .errors import BadInput, Denied, Error, JobFailed, NotFound, Unavailable
 from .layers import Layers
-from .local import change, rank, run, update_map
+from .local import change, import_map, rank, run, update_map
 from .options import JobOptions
 from .result import MapWarning, Result
 from .text import to_csv
@@ -30,6 +30,7 @@ __all__ = [
     "Result",
     "Unavailable",
     "change",
+    "import_map",
     "rank",
     "run",
     "to_csv",

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-import json
 import os
+import re
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
@@ -18,9 +18,9 @@ from .connection import OUTAGE_SECONDS, Connection
 from .edits import as_geojson, for_a_cluster, shapes_in
 from .errors import BadInput, Error, JobFailed, Unavailable
 from .layers import Layers
-from .local import import_corrections, import_to_cluster, whole_if_possible
+from .local import import_by_program, import_corrections, whole_if_possible
 from .names import change_name, condition_for, new_key
-from .options import FilePath, JobOptions, flags_of, request_of
+from .options import FilePath, ImportOptions, JobOptions, flags_of, flags_of_import, request_of
 from .program import call_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
@@ -194,16 +194,19 @@ class Client:
         crs: Any = None,
         overwrite: bool = False,
         progress: bool | None = None,
+        **more: Unpack[ImportOptions],
     ) -> None:
         """Gives the cluster anything that `patchcensus.run` takes as one map, or a URL.
 
         The workers fetch a URL themselves. All else needs the program.
         `reclass`, `group` and `legend` are as in a job, but change the imported map for good.
         """
-        classes = request_of({"reclass": reclass, "group": group, "legend": legend})
+        options: dict[str, Any] = {"reclass": reclass, "group": group, "legend": legend, **more}
+        may_be_a_list = re.search(r"(json|\.txt|/search)(\?|$)|/collections/|\*", raster) if isinstance(raster, str) else None
+        is_plain = "*" not in name and not may_be_a_list and all(each is None for each in options.values())
         place = cell_size, origin, crs
         is_url = isinstance(raster, str) and raster.startswith(URL_SCHEMES)
-        if is_url and not classes and not isinstance(band, str) and all(each is None for each in place):
+        if is_url and is_plain and not isinstance(band, str) and all(each is None for each in place):
             source = {"url": raster} | ({} if band is None else {"band": int(band)})
             fills = ",".join(map(str, fill)) if isinstance(fill, (list, tuple)) else fill
             values = {"nodata": whole_if_possible(nodata), "fill": fills}
@@ -212,8 +215,8 @@ class Client:
             status = self._connection.ask("POST", "/v1/maps", json=source, headers=new_key()).json()
             Job(self._connection, status["id"]).wait_for_import(progress)
             return
-        flags = {"name": name, "overwrite": overwrite or None, "job": json.dumps(classes)}
-        import_to_cluster(raster, band, nodata, fill, place, flags, progress, self._environment())
+        flags = flags_of_import(options) | {"name": name, "overwrite": overwrite or None}
+        import_by_program(raster, band, nodata, fill, place, flags, progress, self._environment())
 
     def update_map(
         self,
@@ -228,10 +231,12 @@ class Client:
         tile_nodata: str | None = None,
         overwrite: bool = False,
         progress: bool | None = None,
+        **more: Unpack[ImportOptions],
     ) -> None:
         """As `patchcensus.update_map`, with the names of the cluster's maps. It needs the program."""
         flags = {"from": old, "name": new, "tile_nodata": tile_nodata, "overwrite": overwrite or None}
-        import_corrections(flags, tiles, edits, reclass, nodata, fill, progress, self._environment())
+        flags |= flags_of_import({"reclass": reclass, **more})
+        import_corrections(flags, tiles, edits, nodata, fill, progress, self._environment())
 
     def delete_map(self, name: str) -> None:
         """Moves it to the trash, from which `patchcensus trash restore` brings it back."""

@@ -28,7 +28,15 @@ class DeclaredOptions(TypedDict, total=False):
     from 1, and a class in no group is no-data."""
     legend: Mapping[int, Any] | FilePath | None
     """Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover,
-    nlcd, corine, cci, dynamicworld, mapbiomas."""
+    nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf."""
+    loss_year: str | None
+    """Makes a layer for each of the years. Where this raster holds n > 0, the cell has that class
+    from n years after the first on."""
+    years: str | range | None
+    """The years of the loss, such as 2000..2025."""
+    burn: str | Iterable[str] | None
+    """Where another raster has these values, or else any data, the cell gets that class, as in
+    alerts.tif:1..=40. On a cluster, it names an imported map."""
     edits: GeoDataFrame | Mapping[str, Any] | FilePath | None
     """Polygons and lines that are burnt into the map in order, before the reclass. Each has a field
     class, and a line may have a width in metres. In a change, they edit the later map."""
@@ -156,6 +164,9 @@ OPTION_TYPES = {
     "reclass": "reclass",
     "group": "groups",
     "legend": "legend",
+    "loss_year": "text",
+    "years": "years",
+    "burn": "texts",
     "edits": "shapes",
     "mask": "text",
     "barriers": "shapes",

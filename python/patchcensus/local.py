@@ -25,7 +25,7 @@ from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
 from .layers import Layers, document_of_layers
-from .options import FilePath, JobOptions, flags_of, request_of
+from .options import FilePath, ImportOptions, JobOptions, flags_of, flags_of_import, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
 from .region_tables import join_region_tables
@@ -102,7 +102,8 @@ def run(
         is_named = isinstance(raster, Mapping)
         return _run_layers(members, is_named, nodata, fill, (cell_size, origin, crs), threads, progress, options)
     maps = [_Map(raster, band, nodata, fill)]
-    return Result(*_run(maps, (cell_size, origin, crs), threads, progress, options))
+    document, kept, regions = _run(maps, (cell_size, origin, crs), threads, progress, options)
+    return (Layers if "layers" in document else Result)(document, kept, regions)
 
 
 def change(
@@ -137,7 +138,28 @@ def rank(raster: Any, candidates: Any, *, to_class: int, **more: Any) -> Result:
     return run(raster, kind="rank", regions=candidates, to_class=to_class, **more)
 
 
-def import_to_cluster(
+def import_map(
+    raster: Any,
+    folder: FilePath,
+    *,
+    band: int | str | None = None,
+    nodata: float | str | None = None,
+    fill: float | str | list[float] | None = None,
+    reclass: Mapping[Any, int | None] | FilePath | None = None,
+    group: Mapping[str, Any] | FilePath | None = None,
+    legend: Mapping[int, Any] | FilePath | None = None,
+    cell_size: CellSize | None = None,
+    origin: tuple[float, float] | None = None,
+    crs: Any = None,
+    progress: bool | None = None,
+    **more: Unpack[ImportOptions],
+) -> None:
+    """As `Client.import_map`, into a new folder that `run` can then read."""
+    flags = flags_of_import({"reclass": reclass, "group": group, "legend": legend, **more}) | {"to": folder}
+    import_by_program(raster, band, nodata, fill, (cell_size, origin, crs), flags, progress, {})
+
+
+def import_by_program(
     raster: Any,
     band: int | str | None,
     nodata: float | str | None,
@@ -147,7 +169,7 @@ def import_to_cluster(
     progress: bool | None,
     environment: Mapping[str, str],
 ) -> None:
-    """Has the program send anything that `run` takes as one map."""
+    """Has the program import anything that `run` takes as one map."""
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
         path, its_flags, warnings = _Map(raster, band, nodata, fill).as_file(Path(inputs, "0"), place)
         warn_of(warnings)
@@ -168,20 +190,21 @@ def update_map(
     fill: float | str | list[float] | None = None,
     tile_nodata: str | None = None,
     progress: bool | None = None,
+    **more: Unpack[ImportOptions],
 ) -> None:
     """Imports `old` into the folder `new`, with some cells replaced by `tiles`, and then by `edits`.
 
     A tile is a path, a rasterio dataset or a DataArray on the old map's grid. `reclass` and `fill` are for the tiles,
     and `nodata` is for those that are arrays. `tile_nodata` says whether to "keep" or "erase" the old cells beneath a tile's no-data.
     """
-    import_corrections({"from": old, "to": new, "tile_nodata": tile_nodata}, tiles, edits, reclass, nodata, fill, progress, {})
+    flags = flags_of_import({"reclass": reclass, **more}) | {"from": old, "to": new, "tile_nodata": tile_nodata}
+    import_corrections(flags, tiles, edits, nodata, fill, progress, {})
 
 
 def import_corrections(
     flags: dict[str, Any],
     tiles: Any,
     edits: Any,
-    reclass: Mapping[Any, int | None] | str | None,
     nodata: float | str | None,
     fill: float | str | list[float] | None,
     progress: bool | None,
@@ -195,7 +218,7 @@ def import_corrections(
             path, _, warnings = _Map(tile, None, nodata, None).as_file(Path(inputs, str(number)), (None, None, None))
             paths.append(path)
             warn_of(warnings)
-        more = {"fill": fill, "job": json.dumps(request_of({"reclass": reclass}))}
+        more: dict[str, Any] = {"fill": fill}
         more["edits"] = None if edits is None else as_file("edits", edits, Path(inputs))
         call_program(["import", *flags_of(flags | more), *(["--", *paths] if paths else [])], progress, environment)
 

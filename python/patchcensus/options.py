@@ -4,7 +4,7 @@ import json
 import math
 import os
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypedDict
 
 import numpy as np
 import pandas as pd
@@ -57,6 +57,29 @@ def regions_in(options: JobOptions) -> Any:
     return points if regions is None else regions
 
 
+class ImportOptions(TypedDict, total=False):
+    """As the options of `patchcensus import` with these names. A * in the new map's name stands for each date, band or year."""
+
+    burn: str | Iterable[str] | None
+    loss_year: str | None
+    years: str | range | None
+    to_crs: str | None
+    to_cell_size: float | None
+    like: FilePath | None
+    on_top: str | None
+    asset: str | None
+    upload: bool | None
+
+
+def flags_of_import(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Those that an import shares with a job go as JSON."""
+    if unknown := sorted(set(options) - {"reclass", "group", "legend", *ImportOptions.__annotations__}):
+        raise TypeError(f"An import has no option {unknown[0]!r}.")
+    shared: Any = {name: value for name, value in options.items() if name in JobOptions.__annotations__}
+    own = {name: value for name, value in options.items() if name not in shared and value is not False}
+    return own | {"job": json.dumps(request_of(shared))}
+
+
 def request_of(options: JobOptions) -> dict[str, Any]:
     """The job's JSON, less the regions and other shapes. Judging the values is left to the program."""
     if unknown := sorted(set(options) - set(JobOptions.__annotations__)):
@@ -79,6 +102,10 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         elif OPTION_TYPES.get(name) == "legend" and _names_a_file(value):
             words = ["legend", "--format=json", "--", os.path.abspath(value)]
             request[name] = json.loads(call_program(words, False))
+        elif name in ("reclass", "group") and isinstance(value, (str, os.PathLike)) and ".csv" in os.fspath(value).lower():
+            request[name] = json.loads(call_program(["legend", f"--as={name}", "--", os.fspath(value)], False))
+        elif name == "years" and isinstance(value, list) and value and value == list(range(value[0], value[-1] + 1)):
+            request[name] = f"{value[0]}..{value[-1]}"
         elif name == "mask" and isinstance(value, os.PathLike):
             request[name] = os.fspath(value)
         elif OPTION_TYPES.get(name) == "reclass" and isinstance(value, dict):

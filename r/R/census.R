@@ -139,6 +139,11 @@ request_of <- function(options) {
     words <- c("legend", "--format=json", "--", path.expand(legend))
     options[["legend"]] <- jsonlite::parse_json(call_program(words))
   }
+  for (name in intersect(c("reclass", "group"), names(options))) {
+    table <- options[[name]]
+    if (!is.character(table) || !is.null(names(table)) || !identical(grepl("[.]csv", table, ignore.case = TRUE), TRUE)) next
+    options[[name]] <- jsonlite::parse_json(call_program(c("legend", paste0("--as=", name), "--", path.expand(table))))
+  }
   request <- Map(function(name, value) {
     if (name %in% list_options) as.list(in_order(name, value)) else json_value(name, value)
   }, names(options), options)
@@ -201,6 +206,7 @@ json_value <- function(option, value) {
     from <- vapply(sides[[1]], format, "", scientific = FALSE, digits = 15, USE.NAMES = FALSE)
     value <- structure(sides[[2]], names = trimws(from))
   }
+  if (option == "years" && is.numeric(value) && all(diff(value) == 1)) value <- paste0(min(value), "..", max(value))
   check_no_repeated_name(value)
   # In c("1" = 5, "9" = "background"), R has made text of the 5.
   if (option == "reclass" && is.character(value) && !is.null(names(value))) {

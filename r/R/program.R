@@ -37,15 +37,18 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fil
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
-  flags <- flags_of(list(name = to$name, band = band, nodata = nodata, fill = fill, crs = crs, cell_size = cell_size))
-  flags <- c(flags, "--job", to_json(request_of(list(...))))
+  more <- list(...)
+  is_flag <- names(more) %in% c("to_crs", "to_cell_size", "like", "on_top", "asset")
+  flags <- flags_of(c(list(name = to$name, band = band, nodata = nodata, fill = fill, crs = crs, cell_size = cell_size),
+                      more[is_flag]))
+  flags <- c(flags, if (isTRUE(more[["upload"]])) "--upload", "--job", to_json(request_of(more[!is_flag & names(more) != "upload"])))
   words <- c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder, nodata))
   call_program(words, environment_for(to$cluster))
   invisible(to)
 }
 
 update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill = NULL, overwrite = FALSE,
-                       tile_nodata = NULL, as_is = FALSE) {
+                       tile_nodata = NULL, as_is = FALSE, ...) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
@@ -54,7 +57,7 @@ update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill =
   places <- if (is_remote) list(from = x$name, name = to) else list(from = path.expand(x), to = path.expand(to))
   places$tile_nodata <- tile_nodata
   words <- c("import", flags_of(c(places, with_changes_as_files(list(edits = edits, fill = fill), folder))),
-             "--job", to_json(request_of(list(reclass = reclass))), if (overwrite) "--overwrite",
+             "--job", to_json(request_of(list(reclass = reclass, ...))), if (overwrite) "--overwrite",
              if (!is.null(tiles)) series_words(layers_of(tiles, as_is), folder, NULL))
   call_program(words, if (is_remote) environment_for(x$cluster))
   invisible(if (is_remote) replace(x, "name", to) else to)
@@ -68,7 +71,7 @@ environment_for <- function(cluster) {
 flags_of <- function(values) {
   values <- Filter(Negate(is.null), as.list(values))
   if (inherits(values[["crs"]], "crs")) values$crs <- values$crs$wkt
-  as_text <- function(value) paste(vapply(value, format, "", scientific = FALSE), collapse = ",")
+  as_text <- function(value) paste(vapply(value, format, "", scientific = FALSE, digits = 15), collapse = ",")
   sprintf("--%s=%s", gsub("_", "-", names(values)), vapply(values, as_text, ""))
 }
 

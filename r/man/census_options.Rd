@@ -11,7 +11,10 @@
   \item{\code{connectivity}}{With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8.}
   \item{\code{reclass}}{Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5.}
   \item{\code{group}}{In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data.}
-  \item{\code{legend}}{Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas.}
+  \item{\code{legend}}{Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf.}
+  \item{\code{loss_year}}{Makes a layer for each of the years. Where this raster holds n > 0, the cell has that class from n years after the first on.}
+  \item{\code{years}}{The years of the loss, such as 2000..2025.}
+  \item{\code{burn}}{Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map.}
   \item{\code{edits}}{Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map.}
   \item{\code{mask}}{Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map.}
   \item{\code{barriers}}{Lines or polygons, such as roads, that no patch crosses. The cells that they touch become background, unless they are no-data.}

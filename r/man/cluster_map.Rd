@@ -12,7 +12,8 @@ import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL,
            as_is = FALSE, crs = NULL, cell_size = NULL, ...)
 }
 \arguments{
-  \item{...}{A \code{reclass}, \code{group} or \code{legend} for the imported map, as in \code{\link{census_options}}.}
+  \item{...}{A \code{reclass}, \code{group}, \code{legend}, \code{burn}, \code{loss_year} or \code{years} for the imported map, as in \code{\link{census_options}}.
+    Also \code{to_crs}, \code{to_cell_size}, \code{like}, \code{on_top}, \code{asset} and \code{upload}, as the command \code{import} takes them.}
   \item{name}{The map's name on the cluster. \code{\link{census}} and \code{\link{query}} also take several names, or
     patterns such as \code{"cover_*"}, in one request.}
   \item{server}{The URLs of the control nodes, as a vector or with commas.}

@@ -2,6 +2,7 @@
 
 #include "analyses/request_tail.h"
 #include "base/text.h"
+#include "census/edit_options.h"
 
 namespace patchcensus {
 namespace {
@@ -51,19 +52,32 @@ class LayerPass final : public Workload {
   size_t layers_;
 };
 
+// This spares most requests a parsing.
+bool may_have_years(std::string_view json) {
+  return json.find(R"("years":)") != json.npos;
+}
+
 std::string request_of_layer(const std::string& text, const std::string& name) {
   const std::string_view json = json_of_request(text);
-  if (json.find(map_legends) == std::string::npos) return text;
+  if (json.find(map_legends) == std::string::npos && !may_have_years(json)) return text;
   Json request = Json::parse(json, nullptr, false);
   if (!request.is_object()) return text;
   for (const Json& each : request.value(map_legends, Json::array())) {
-    if (std::ranges::count(each.at("maps"), Json(name)) > 0) request["legend"] = each.at("legend");
+    if (request.contains("years") || std::ranges::count(each.at("maps"), Json(name)) > 0)
+      request["legend"] = each.at("legend");
   }
+  end_years_at(name, request);
   request.erase(map_legends);
   return request.dump().append(text, json.size());
 }
 
 }  // namespace
+
+std::string name_of_layer(std::string_view request, size_t layer, const std::string& map) {
+  if (!may_have_years(request = json_of_request(request))) return map;
+  const auto years = years_of(Json::parse(request, nullptr, false));
+  return layer < years.size() ? years[layer] : map;
+}
 
 size_t layer_of_pass(const Order& order) {
   const std::string_view number =

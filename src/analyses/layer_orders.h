@@ -13,6 +13,10 @@ namespace patchcensus {
 // legend in the ledger. The years of one product share one, so it is sent once.
 inline constexpr const char* map_legends = "map_legends";
 
+// The map's name, or if the request has years, that layer's year.
+[[nodiscard]] std::string name_of_layer(std::string_view request, size_t layer,
+                                        const std::string& map);
+
 // The one that the order's present pass is for.
 [[nodiscard]] size_t layer_of_pass(const Order& order);
 [[nodiscard]] std::string carried_within_layer(const Order& order);

@@ -14,10 +14,11 @@ Option side_option(bool is_required) {
 std::vector<Option> with_common_options(std::vector<Option> own) {
   Option window = census_option("window");
   window.help = "The part of the map to answer for. Moving windows still see beyond it.";
-  own.insert(own.end(), {census_option("reclass"), census_option("group"), census_option("legend"),
-                         census_option("edits"), census_option("mask"), census_option("mmu"),
-                         census_option("mmu_fill"), window, census_option("bbox"),
-                         census_option("map_units"), census_option("no_reuse")});
+  own.insert(own.end(),
+             {census_option("reclass"), census_option("group"), census_option("legend"),
+              census_option("burn"), census_option("edits"), census_option("mask"),
+              census_option("mmu"), census_option("mmu_fill"), window, census_option("bbox"),
+              census_option("map_units"), census_option("no_reuse")});
   return own;
 }
 

@@ -39,14 +39,14 @@ struct Watched {
 
 using SharedSource = std::shared_ptr<const CellSource>;
 
-// The cells change in this order: edits, the mask, the reclass, barriers, the minimum mapping unit.
-// Of two dates, the edits change the later one.
+// The cells change in this order: burns, edits, the mask, the reclass, barriers, the minimum
+// mapping unit. Of two dates, the edits change the later one.
 Result<> change_cells(const OpenChanges& changes, bool is_for_verify, Maps& maps, Inputs& inputs) {
   const auto edit = [changes, is_for_verify, to_come = inputs.job.reclass,
                      applied = inputs.job.reclass_on_reading](
                         const SharedSource& map, bool takes_edits,
                         const FurtherEdit& further) -> Result<SharedSource> {
-    const EditTerms terms{to_come, applied, takes_edits, changes.mask, changes.mask_rule, further};
+    const EditTerms terms{to_come, applied, takes_edits, changes.overlays, further};
     return is_for_verify ? plainly_edited(map, changes.plain, terms)
                          : edited(map, changes.indexed, terms);
   };
@@ -65,14 +65,17 @@ Result<> check_thresholds(const Reclass& reclass, const CellSource& map) {
   return check_unit_is_clear(reclass.ranges, scale);
 }
 
-// A mask gets the questions and the warnings of a map, but for those about the size of its cells.
-Result<> heed_the_mask(const CellSource& mask, Job& job) {
-  for (const std::string& warning : warnings_for_any_role(mask.info())) {
-    job.warnings.push_back(
-        fmt::format("The mask {}: {}", without_secrets(mask_of(job)->raster), warning));
+// They get the questions and the warnings of a map, but for those about the size of their cells.
+Result<> heed_overlays(const std::vector<Overlay>& overlays, Job& job) {
+  for (size_t i = 0; const OverlayChoice& choice : overlays_of(job)) {
+    const CellSource& cells = *overlays[i++].cells;
+    for (const std::string& warning : warnings_for_any_role(cells.info())) {
+      job.warnings.push_back(fmt::format("The {} {}: {}", choice.burns ? "raster" : "mask",
+                                         without_secrets(choice.raster), warning));
+    }
+    TRY(check_thresholds(choice.rule, cells));
   }
-  const Reclass rule = mask_of(job)->rule;
-  return check_thresholds(rule, mask);
+  return {};
 }
 
 // Neighbours take a pass of their own, so a census sieves by them later (whole/whole_patches.h).
@@ -106,9 +109,10 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   Inputs inputs{.job = std::move(job)};
   if (needs_placing(inputs.job.request)) {
     TRY_ASSIGN(const OpenChanges changes, changes_for(inputs.job, seen.front()->info()));
-    if (changes.mask) TRY(heed_the_mask(*changes.mask, inputs.job));
+    TRY(heed_overlays(changes.overlays, inputs.job));
     TRY(change_cells(changes, is_for_verify, seen, inputs));
-    watched->of_edits = changes.indexed->classes;
+    watched->of_edits = classes_of_edits({}, overlays_of(inputs.job));
+    watched->of_edits.insert(changes.indexed->classes.begin(), changes.indexed->classes.end());
   } else if (inputs.job.request.contains("to_class")) {
     const OpenChanges none{std::make_shared<IndexedChanges>(), std::make_shared<PlacedChanges>()};
     TRY(change_cells(none, is_for_verify, seen, inputs));

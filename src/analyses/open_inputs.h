@@ -19,8 +19,7 @@ using RegionsFor =
 struct OpenChanges {
   std::shared_ptr<const IndexedChanges> indexed;
   std::shared_ptr<const PlacedChanges> plain;  // For `verify` alone.
-  std::shared_ptr<const CellSource> mask;      // These two are as in EditTerms.
-  Reclass mask_rule;
+  std::vector<Overlay> overlays;
 };
 
 // Only a job that needs_placing asks. The map is as it measures it.

@@ -1,8 +1,11 @@
 #include "analyses/request_tail.h"
 
+#include <fmt/ranges.h>
+
 #include "base/memory_ceiling.h"
 #include "base/recent.h"
 #include "base/shortcuts.h"
+#include "base/text.h"
 #include "census/edit_options.h"
 #include "census/region_job.h"
 #include "edits/drawing_cost.h"
@@ -16,16 +19,16 @@ constexpr size_t most_bytes_sent = 64 << 10;
 constexpr std::chrono::seconds longest_wait_for_indexing(10);
 
 struct Tail {
-  std::string_view hash;  // Of the body.
-  std::string_view mask_folder;
-  std::string_view key;  // If set, the body is in the store.
+  std::string_view hash;             // Of the body.
+  std::string_view overlay_folders;  // One on each line.
+  std::string_view key;              // If set, the body is in the store.
   std::string_view body;
 
   explicit Tail(std::string_view request) {
     Reader in(request.substr(json_of_request(request).size()));
     in.raw(1);
     hash = in.text();
-    mask_folder = in.text();
+    overlay_folders = in.text();
     key = in.text();
     body = in.rest();
   }
@@ -33,7 +36,7 @@ struct Tail {
   [[nodiscard]] std::string text() const {
     Writer out;
     out.raw("\n");
-    for (const std::string_view each : {hash, mask_folder, key}) out.text(each);
+    for (const std::string_view each : {hash, overlay_folders, key}) out.text(each);
     out.raw(body);
     return out.take();
   }
@@ -127,7 +130,8 @@ std::string tail_with(const ChangesOnMaps& changes) {
   const std::string hash = sha256_of(body);
   Tail tail("");
   tail.hash = hash;
-  tail.mask_folder = changes.mask_folder;
+  const std::string folders = fmt::format("{}", fmt::join(changes.overlay_folders, "\n"));
+  tail.overlay_folders = folders;
   tail.body = body;
   return tail.text();
 }
@@ -186,9 +190,10 @@ Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo
              recent_changes().get(key, [&] { return is_small ? index() : only_copy(key, index); }));
   if (is_root && !is_small) std::ignore = recent_changes().take(key);
   TRY(check_room_for(*changes.indexed, /*grids=*/1));
-  if (auto mask = mask_of(job)) {
-    TRY_ASSIGN(changes.mask, open_map(std::string(tail.mask_folder)));
-    changes.mask_rule = std::move(mask->rule);
+  const auto folders = split(tail.overlay_folders, '\n');
+  for (const Overlay& choice : overlays_of(job)) {
+    const std::string own(folders.at(changes.overlays.size()));
+    TRY_ASSIGN(changes.overlays.emplace_back(choice).cells, open_map(own));
   }
   return changes;
 }

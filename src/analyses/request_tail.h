@@ -28,7 +28,7 @@ inline constexpr size_t max_tail_of_query_bytes = 8 << 20;
 }
 
 struct ChangesOnMaps {
-  std::string mask_folder;
+  std::vector<std::string> overlay_folders;
   std::map<std::string, size_t> grid_of_folder;
   std::vector<std::string> on_each_grid;  // Encoded PlacedChanges.
 };

@@ -20,7 +20,7 @@ constexpr uint8_t blank = 255;
 Json legends_for(const std::vector<Code>& classes) {
   const auto fitting = legends_that_fit({classes.begin(), classes.end()});
   Json legends = Json::array();
-  for (const KnownLegend& known : known_legends()) {
+  for (const KnownLegend& known : all_legends()) {
     Legend used = known.legend;
     std::erase_if(used,
                   [&](const auto& each) { return std::ranges::count(classes, each.first) == 0; });

@@ -20,7 +20,7 @@ namespace {
 // How the landscape falls into classes and patches.
 std::vector<Option> class_options() {
   std::vector<std::string> products;
-  for (const KnownLegend& known : known_legends()) products.push_back(known.name);
+  for (const KnownLegend& known : all_legends()) products.push_back(known.name);
   return {
       {.name = "connectivity",
        .type = one_of({4, 8}),

@@ -5,6 +5,7 @@
 #include "base/json_number.h"
 #include "base/text.h"
 #include "census/option_types.h"
+#include "census/rule_table.h"
 #include "grid/known_legends.h"
 #include "grid/rule_text.h"
 #include "raster/legend_file.h"
@@ -75,7 +76,30 @@ Result<Groups> read_groups(const Json& value) {
   return groups;
 }
 
-Json group_in(std::string_view text) {
+Result<std::string> rules_in_table(std::string_view table) {
+  TRY_ASSIGN(const auto rows, read_rule_table(table));
+  std::set<std::string> rules;
+  for (const auto& [from, to] : rows) {
+    if (!parse_new_code(to))
+      return fail(
+          Problem::bad_input,
+          "The table {} makes '{}' of {}, which is no class; for names, give it to --group.", table,
+          to, from);
+    rules.insert(from + '=' + to);
+  }
+  return fmt::to_string(fmt::join(rules, ","));
+}
+
+// In the order in which the table first names them.
+Result<Json> groups_in_table(std::string_view table) {
+  TRY_ASSIGN(const auto rows, read_rule_table(table));
+  Json groups = Json::object();
+  for (const auto& [from, to] : rows) groups[to].push_back(from);
+  return with_groups_as_a_list({{"group", groups}})["group"];
+}
+
+Result<Json> group_in(std::string_view text) {
+  if (names_a_rule_table(text) && text.find('=') == text.npos) return groups_in_table(text);
   const size_t sign = text.rfind('=');
   const Json members = sign == text.npos ? Json() : Json(text.substr(sign + 1));
   return Json::array({{{"name", text.substr(0, sign)}, {"classes", members}}});
@@ -83,13 +107,13 @@ Json group_in(std::string_view text) {
 
 const KnownLegend* find_known(const Json& name) {
   const auto found = std::ranges::find_if(
-      known_legends(), [&](const KnownLegend& known) { return name == known.name; });
-  return found == known_legends().end() ? nullptr : &*found;
+      all_legends(), [&](const KnownLegend& known) { return name == known.name; });
+  return found == all_legends().end() ? nullptr : &*found;
 }
 
 std::string names_of_products() {
   std::vector<std::string> names;
-  for (const KnownLegend& known : known_legends()) names.push_back(known.name);
+  for (const KnownLegend& known : all_legends()) names.push_back(known.name);
   return fmt::to_string(fmt::join(names, ", "));
 }
 
@@ -131,7 +155,9 @@ OptionType reclass_rules() {
           {{"type", {"object", "string"}},
            {"additionalProperties", {{"type", {"integer", "null", "string"}}}}},
           [](const Json& value) { return success_of(read_reclass(value)); },
-          [](std::string_view text) {
+          [](std::string_view given) -> Result<Json> {
+            TRY_ASSIGN(const std::string text,
+                       names_a_rule_table(given) ? rules_in_table(given) : std::string(given));
             // Valid rules become an object, which clients expect to find in a job's request. Other
             // text stays as it is, for the check to refuse.
             if (!parse_reclass(text)) return Json(text);

@@ -16,7 +16,7 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_earlier_import(const Job& job, const MapInfo& map,
                                             std::span<const Code> classes);
 
-// The same for the rule of a MaskChoice.
+// The same for the rule of a mask.
 [[nodiscard]] Result<> check_earlier_mask(const Reclass& rule, const MapInfo& mask,
                                           std::span<const Code> classes);
 

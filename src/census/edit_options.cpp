@@ -1,27 +1,93 @@
 #include "census/edit_options.h"
 
 #include "base/text.h"
+#include "census/layers.h"
 #include "census/measured_map.h"
 
 namespace patchcensus {
 namespace {
 
+constexpr size_t most_burns = 16;
+
 // A path may have colons of its own, but then has more than numbers after the last.
-Result<MaskChoice> read_mask(const Json& value) {
-  TRY(must_be(value.is_string(), "a raster, with any classes after a colon, as in dem.tif:..<500"));
-  const auto& text = value.get_ref<const std::string&>();
+Result<OverlayChoice> read_overlay(const std::string& text, Reclass without_classes) {
   const size_t colon = text.rfind(':');
-  MaskChoice mask{text, {{0, no_data}}};
-  mask.rule.others = 1;
+  OverlayChoice choice{{std::move(without_classes)}, text};
+  choice.rule.others = 1;
   if (colon != text.npos && text.find_first_not_of("0123456789.,<>=+- ", colon + 1) == text.npos) {
-    mask = {text.substr(0, colon)};
+    choice = {{}, text.substr(0, colon), text.substr(colon)};
     for (const auto each : split(std::string_view(text).substr(colon + 1), ',')) {
-      TRY(mask.rule.add(each, 1));
+      TRY(choice.rule.add(each, 1));
     }
-    mask.rule.others = no_data;
+    choice.rule.others = no_data;
   }
-  TRY(must_be(!mask.raster.empty(), "the name of a raster"));
-  return mask;
+  TRY(must_be(!choice.raster.empty(), "the name of a raster"));
+  return choice;
+}
+
+Result<OverlayChoice> read_mask(const Json& value) {
+  TRY(must_be(value.is_string(), "a raster, with any classes after a colon, as in dem.tif:..<500"));
+  return read_overlay(value, {{0, no_data}});
+}
+
+Result<OverlayChoice> read_burn(const Json& value) {
+  const std::string text = value.is_string() ? value.get<std::string>() : "";
+  const size_t sign = text.rfind('=');
+  const auto code = sign == text.npos ? std::nullopt : parse_new_code(text.substr(sign + 1));
+  TRY(must_be(code && code != background_code,
+              "a raster, and after = a class or nodata, as in alerts.tif=40"));
+  TRY_ASSIGN(OverlayChoice burn, read_overlay(text.substr(0, sign), {}));
+  burn.burns = code;
+  return burn;
+}
+
+Json as_list(const Json& value) {
+  return value.is_array() ? value : Json::array({value});
+}
+
+OptionType burns() {
+  OptionType type = any_text("RASTER[:CLASSES]=CLASS");
+  type.name = "texts";
+  type.schema = {{"type", {"array", "string"}}, {"items", {{"type", "string"}}}};
+  type.check = [](const Json& value) -> Result<> {
+    for (const Json& each : as_list(value)) TRY(read_burn(each));
+    return must_be(!value.empty() && value.size() <= most_burns,
+                   fmt::format("1 to {} rasters", most_burns));
+  };
+  type.from_text = [](std::string_view text) { return Json::array({text}); };
+  type.repeats = true;
+  return type;
+}
+
+OptionType raster_of_loss() {
+  OptionType type = any_text("RASTER=CLASS");
+  type.check = [](const Json& value) -> Result<> {
+    TRY_ASSIGN(const OverlayChoice loss, read_burn(value));
+    return must_be(loss.classes.empty(), "a raster without classes, as in lossyear.tif=0");
+  };
+  return type;
+}
+
+std::vector<std::string> read_years(const Json& value) {
+  const std::string text = value.is_string() ? value.get<std::string>() : "";
+  const size_t dots = text.find("..");
+  if (dots == text.npos) return {};
+  const auto first = parse_number<uint16_t>(text.substr(0, dots));
+  const auto last = parse_number<uint16_t>(text.substr(dots + 2));
+  std::vector<std::string> years;
+  if (!first || !last || *last - *first >= static_cast<int>(max_layers)) return years;
+  for (int year = *first; year <= *last; ++year) years.push_back(std::to_string(year));
+  return years;
+}
+
+OptionType span_of_years() {
+  OptionType type = any_text("FIRST..LAST");
+  type.name = "years";
+  type.check = [](const Json& value) {
+    return must_be(!read_years(value).empty(),
+                   fmt::format("up to {} years, as in 2000..2025", max_layers));
+  };
+  return type;
 }
 
 OptionType shapes() {
@@ -37,7 +103,7 @@ OptionType shapes() {
 
 OptionType raster_and_classes() {
   OptionType type = any_text("RASTER[:CLASSES]");
-  type.check = [](const Json& value) { return read_mask(value).map([](const MaskChoice&) {}); };
+  type.check = [](const Json& value) { return read_mask(value).map([](const OverlayChoice&) {}); };
   return type;
 }
 
@@ -92,6 +158,17 @@ OptionType fill_of_unit() {
 
 std::vector<Option> edit_options() {
   return {
+      {.name = "loss_year",
+       .type = raster_of_loss(),
+       .help = "Makes a layer for each of the years. Where this raster holds n > 0, the cell has "
+               "that class from n years after the first on."},
+      {.name = "years",
+       .type = span_of_years(),
+       .help = "The years of the loss, such as 2000..2025."},
+      {.name = "burn",
+       .type = burns(),
+       .help = "Where another raster has these values, or else any data, the cell gets that class, "
+               "as in alerts.tif:1..=40. On a cluster, it names an imported map."},
       {.name = "edits",
        .type = shapes(),
        .help = "Polygons and lines that are burnt into the map in order, before the reclass. Each "
@@ -131,9 +208,9 @@ std::vector<Option> row_options() {
 }
 
 bool needs_placing(const Json& request) {
-  return std::ranges::any_of(std::array{"edits", "mask", "barriers", "at"}, [&](const char* name) {
-    return request.contains(name) && !request[name].is_null();
-  });
+  return std::ranges::any_of(
+      std::array{"loss_year", "burn", "edits", "mask", "barriers", "at"},
+      [&](const char* name) { return request.contains(name) && !request[name].is_null(); });
 }
 
 double barrier_width_of(const Job& job) {
@@ -141,7 +218,47 @@ double barrier_width_of(const Job& job) {
   return width == job.request.end() ? 0 : distance_from(*width).metres;
 }
 
-std::optional<MaskChoice> mask_of(const Job& job) {
+std::string OverlayChoice::text_with(const std::string& raster_and_classes) const {
+  if (!burns) return raster_and_classes;
+  return raster_and_classes + '=' + (burns == no_data ? "nodata" : std::to_string(*burns));
+}
+
+Error OverlayChoice::about(Error error) const {
+  if (!burns) return error;
+  return {error.problem, fmt::format("The raster of {} is read as a mask. {}",
+                                     counts_years ? "--loss-year" : "--burn", error.message)};
+}
+
+std::vector<OverlayChoice> overlays_of(const Job& job) {
+  std::vector<OverlayChoice> all;
+  if (auto mask = mask_of(job)) all.push_back(std::move(*mask));
+  if (job.request.contains("loss_year")) {
+    OverlayChoice& loss = all.emplace_back(read_burn(job.request["loss_year"]).value());
+    const size_t years = years_of(job.request).size();
+    if (years > 1) loss.rule.ranges = {{1, static_cast<double>(years - 1), false, 1}};
+    loss.rule.others = no_data;
+    loss.counts_years = true;
+  }
+  for (const Json& each : as_list(job.request.value("burn", Json::array())))
+    all.push_back(read_burn(each).value());
+  return all;
+}
+
+std::vector<std::string> years_of(const Json& request) {
+  return request.contains("years") ? read_years(request["years"]) : std::vector<std::string>();
+}
+
+void end_years_at(const std::string& year, Json& request) {
+  if (const auto years = years_of(request); !years.empty())
+    request["years"] = years.front() + ".." + year;
+}
+
+Result<> check_one_map_for_years(const Json& request, size_t maps) {
+  if (maps == 1 || !request.contains("years")) return {};
+  return fail(Problem::bad_input, "--years makes the layers of one map; name only one.");
+}
+
+std::optional<OverlayChoice> mask_of(const Job& job) {
   if (!job.request.contains("mask")) return std::nullopt;
   return read_mask(job.request["mask"]).value();
 }
@@ -197,6 +314,8 @@ Result<> check_edit_options(const Job& job) {
   const auto has = [&](const char* option) { return job.request.contains(option); };
   for (const auto& [option, needed] : {std::pair("barrier_width", "barriers"),
                                        {"mmu_fill", "mmu"},
+                                       {"loss_year", "years"},
+                                       {"years", "loss_year"},
                                        {"grid_origin", "grid"},
                                        {"at", "patches"},
                                        {"largest", has("polygons") ? "polygons" : "patches"}}) {
@@ -215,8 +334,12 @@ Result<> check_edit_options(const Job& job) {
               "--at gives whole patches, which no region cuts; leave the regions out.");
 }
 
-std::set<Code> classes_of_edits(const GivenChanges& given) {
+std::set<Code> classes_of_edits(const GivenChanges& given,
+                                std::span<const OverlayChoice> overlays) {
   std::set<Code> codes;
+  for (const Overlay& each : overlays) {
+    if (each.burns) codes.insert(*each.burns);
+  }
   for (const Pen& pen : given.edits.pens) codes.insert(pen.code);
   return codes;
 }

@@ -12,18 +12,36 @@ namespace patchcensus {
 // Those that choose the rows of a table by whole patches: at and largest.
 [[nodiscard]] std::vector<Option> row_options();
 
-// Whether it has edits, barriers, a mask or the points of `at`.
+// Whether it has edits, barriers, overlays or the points of `at`.
 [[nodiscard]] bool needs_placing(const Json& request);
 
 [[nodiscard]] double barrier_width_of(const Job& job);  // In metres.
 
-struct MaskChoice {
-  std::string raster;  // A path, or on a cluster a map's name.
-  Reclass rule;        // It makes no-data of the values that are not chosen.
+// An overlay as a request names it, so without its cells.
+struct OverlayChoice : Overlay {
+  std::string raster;   // A path, or on a cluster a map's name.
+  std::string classes;  // As they were written, with their colon.
+
+  // As the option has it, with other words before the class that it burns.
+  [[nodiscard]] std::string text_with(const std::string& raster_and_classes) const;
+
+  // The checks of a mask serve the others too. This says which raster their error is about.
+  [[nodiscard]] Error about(Error error) const;
 };
 
+// The mask, the loss until the last of its years, and the burns, in that order.
+[[nodiscard]] std::vector<OverlayChoice> overlays_of(const Job& job);
+
 // Nothing if the job has no mask.
-[[nodiscard]] std::optional<MaskChoice> mask_of(const Job& job);
+[[nodiscard]] std::optional<OverlayChoice> mask_of(const Job& job);
+
+// Each is a layer. Empty if the request has none.
+[[nodiscard]] std::vector<std::string> years_of(const Json& request);
+
+// Leaves a request with what the layer of that year is to count.
+void end_years_at(const std::string& year, Json& request);
+
+[[nodiscard]] Result<> check_one_map_for_years(const Json& request, size_t maps);
 
 // Nothing without a minimum mapping unit. It lacks the reclass.
 [[nodiscard]] std::optional<Sieve> sieve_of(const Job& job);
@@ -42,7 +60,8 @@ inline constexpr const char* whole_area_metric = "whole_area";
 // Refuses options that make no sense together.
 [[nodiscard]] Result<> check_edit_options(const Job& job);
 
-[[nodiscard]] std::set<Code> classes_of_edits(const GivenChanges& given);
+[[nodiscard]] std::set<Code> classes_of_edits(const GivenChanges& given,
+                                              std::span<const OverlayChoice> overlays);
 
 // Refuses a width that makes no sense on this map.
 [[nodiscard]] Result<> check_changes(const GivenChanges& given, const MapInfo& map);

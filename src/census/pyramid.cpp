@@ -14,10 +14,10 @@ namespace {
 // which the source then does not vouch. The third is in the key by what it does to each class. The
 // last only shapes the report.
 constexpr auto options_not_in_key = std::to_array<std::string_view>(
-    {"window", "bbox", "regions", "region", "region_field", "radii", "grid",  //
-     "edits", "barriers", "mask",                                             //
-     "reclass", "group", "legend",                                            //
-     "metrics", "count_boundary", "contrast", "max_classes"});
+    {"window",    "bbox",           "regions",  "region",     "region_field", "radii", "grid",  //
+     "loss_year", "years",          "burn",     "edits",      "barriers",     "mask",           //
+     "reclass",   "group",          "legend",                                                   //
+     "metrics",   "count_boundary", "contrast", "max_classes"});
 
 }  // namespace
 

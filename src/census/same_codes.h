@@ -56,7 +56,7 @@ class SeriesOfCodes {
 // For the class that a ranking gives its candidates. Any other job passes.
 [[nodiscard]] Result<> check_code_to_rank(const Job& job, const CodedMap& map);
 
-// `rule` is that of a MaskChoice.
+// `rule` is that of a mask.
 [[nodiscard]] Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask);
 
 }  // namespace patchcensus

@@ -148,8 +148,9 @@ Result<> check_same_place(const GivenChanges& given, const std::string& first_cr
        {std::pair("edits", &given.edits), {"barriers", &given.barriers}, {"points", &given.at}}) {
     if (!shapes->empty()) TRY(check_same_place(what, shapes->crs, first_crs, other_crs));
   }
-  return given.mask ? check_same_place("mask's cells", given.mask->crs_wkt, first_crs, other_crs)
-                    : Result<>();
+  for (const MapInfo& each : given.overlays)
+    TRY(check_same_place("mask's cells", each.crs_wkt, first_crs, other_crs));
+  return {};
 }
 
 }  // namespace patchcensus

@@ -2,11 +2,11 @@
 
 #include <filesystem>
 
-#include "census/edit_options.h"
+#include "analyses/import/reclassed_source.h"
+#include "census/overlay_codes.h"
 #include "census/region_job.h"
 #include "census/same_place.h"
 #include "cli/raster_options.h"
-#include "cli/reclassed_source.h"
 #include "control/names.h"
 #include "edits/shape_text.h"
 #include "raster/vector/place_changes.h"
@@ -22,13 +22,36 @@ Result<Shapes> shapes_in(const Json& value, ShapeUse use, const std::vector<std:
   return shapes_from_geojson(geojson, use).map_error(std::bind_front(about_shapes, use));
 }
 
-bool names_a_set(const Json& value) {
+}  // namespace
+
+bool is_a_clusters_name(const Json& value) {
   std::error_code ignored;
   return value.is_string() && check_name("set", value.get<std::string>()) &&
          !std::filesystem::exists(value.get<std::string>(), ignored);
 }
 
-}  // namespace
+Result<std::vector<OverlayChoice>> open_overlays(std::vector<OverlayChoice> overlays,
+                                                 const std::vector<std::string>& outputs) {
+  for (OverlayChoice& each : overlays) {
+    const RasterArgument raster{.path = each.raster, .role = "mask"};
+    Job own{.reclass = each.counts_years ? Reclass() : each.rule};
+    const bool applies_rule = !own.reclass.empty();
+    TRY_ASSIGN(each.cells, raster.open(own, outputs).map_error([&](Error error) {
+      return each.about(std::move(error));
+    }));
+    TRY(check_codes_of_overlay(each, codes_of(*each.cells)));
+    if (applies_rule && was_read_with(each.rule, *each.cells)) each.rule = {};
+  }
+  return overlays;
+}
+
+std::vector<OverlayChoice> for_years_of(const Job& job, std::vector<OverlayChoice> overlays) {
+  for (size_t i = 0; const OverlayChoice& each : overlays_of(job)) {
+    if (each.counts_years) overlays[i].rule = each.rule;
+    ++i;
+  }
+  return overlays;
+}
 
 Result<LocalChanges> LocalChanges::load(const Job& job, const std::vector<std::string>& outputs) {
   LocalChanges changes;
@@ -37,17 +60,15 @@ Result<LocalChanges> LocalChanges::load(const Job& job, const std::vector<std::s
     if (!job.request.contains(name_of(use))) continue;
     TRY_ASSIGN(changes.given_.of(use), shapes_in(job.request[name_of(use)], use, outputs));
   }
-  if (const auto mask = mask_of(job)) {
-    const RasterArgument raster{.path = mask->raster, .role = "mask"};
-    Job of_mask{.reclass = mask->rule};
-    TRY_ASSIGN(changes.last_.mask, raster.open(of_mask, outputs));
-    if (!was_read_with(mask->rule, *changes.last_.mask)) changes.last_.mask_rule = mask->rule;
-    changes.given_.mask = changes.last_.mask->info();
-  }
+  TRY_ASSIGN(changes.overlays_, open_overlays(overlays_of(job), outputs));
+  for (const Overlay& each : changes.overlays_)
+    changes.given_.overlays.push_back(each.cells->info());
   return changes;
 }
 
-Result<OpenChanges> LocalChanges::on(const MapInfo& map, bool for_verify) {
+Result<OpenChanges> LocalChanges::on(const Job& job, const MapInfo& map, bool for_verify) {
+  const auto overlays = for_years_of(job, overlays_);
+  last_.overlays = {overlays.begin(), overlays.end()};
   TRY(check_changes(given_, map));
   if (last_grid_ == grid_key(map)) return last_;
   if (!first_crs_) first_crs_ = map.crs_wkt;
@@ -61,7 +82,8 @@ Result<OpenChanges> LocalChanges::on(const MapInfo& map, bool for_verify) {
 }
 
 Result<> LocalChanges::check_unchanged() const {
-  return last_.mask ? last_.mask->check_unchanged() : Result<>();
+  for (const Overlay& each : overlays_) TRY(each.cells->check_unchanged());
+  return {};
 }
 
 void add_shape_use_option(CLI::App& command, std::string& use) {
@@ -76,7 +98,7 @@ Result<std::string> take_shapes_to_send(Job& job, const std::vector<std::string>
   std::string members;
   for (const ShapeUse use : all_shape_uses) {
     const auto value = job.request.find(name_of(use));
-    if (value == job.request.end() || names_a_set(*value)) continue;
+    if (value == job.request.end() || is_a_clusters_name(*value)) continue;
     TRY_ASSIGN(const Shapes shapes, shapes_in(*value, use, outputs));
     members += fmt::format(R"("{}":{},)", name_of(use), to_geojson(shapes, use));
     job.request.erase(value);

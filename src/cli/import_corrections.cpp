@@ -1,19 +1,16 @@
 #include "cli/import_corrections.h"
 
 #include "analyses/analysis.h"
+#include "analyses/import/import_job.h"
+#include "analyses/import/reclassed_source.h"
 #include "census/class_options.h"
-#include "census/edit_options.h"
-#include "census/same_codes.h"
-#include "cli/reclassed_source.h"
 #include "cli/table.h"
 #include "edits/corrected_map.h"
-#include "edits/edited_source.h"
 #include "grid/grid_bytes.h"
 #include "grid/role_warnings.h"
 #include "grid/unrecorded.h"
 #include "net/base64.h"
 #include "net/url.h"
-#include "raster/vector/place_changes.h"
 #include "raster/vector/read_shapes.h"
 
 namespace patchcensus {
@@ -79,34 +76,20 @@ Result<CorrectedTile> open_tile(RasterArgument raster, const Reclass& reclass, c
 
 }  // namespace
 
-Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const RasterArgument> tiles,
-                                                           const Reclass& reclass,
-                                                           const std::string& edits,
-                                                           const std::string& tile_nodata,
+Result<std::shared_ptr<const CellSource>> open_corrections(const GivenCorrections& given,
                                                            const OldMap& old_map) {
   std::vector<CorrectedTile> opened;
-  for (const RasterArgument& tile : tiles) {
-    TRY_ASSIGN(opened.emplace_back(), open_tile(tile, reclass, old_map));
+  for (const RasterArgument& tile : given.tiles) {
+    TRY_ASSIGN(opened.emplace_back(), open_tile(tile, given.reclass, old_map));
   }
-  const Code told = tile_nodata == "keep" ? unchanged_code : no_data;
+  const Code told = given.tile_nodata == "keep" ? unchanged_code : no_data;
   auto of_tiles = corrections_from(old_map, old_map.classes, std::move(opened),
-                                   tile_nodata.empty() ? unconfirmed_gap_code : told);
-  if (edits.empty()) return of_tiles;
-  GivenChanges given;
-  TRY_ASSIGN(given.edits, shapes_from_file(edits, ShapeUse::edits));
-  TRY(check_changes(given, old_map));
+                                   given.tile_nodata.empty() ? unconfirmed_gap_code : told);
+  TRY_ASSIGN(Shapes edits,
+             given.edits.empty() ? Shapes() : shapes_from_file(given.edits, ShapeUse::edits));
   const std::vector classes(old_map.classes.begin(), old_map.classes.end());
-  Reclass confirming;  // The other rules are for the tiles.
-  for (const auto& [from, to] : reclass.singles) {
-    if (from == to) confirming.singles[from] = to;
-  }
-  TRY(check_codes_of_edits(classes_of_edits(given), confirming, {old_map, classes}));
-  TRY_ASSIGN(PlacedChanges placed, place_changes(std::move(given), old_map));
-  TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), old_map));
-  if (ready.classes.contains(unchanged_code) || ready.classes.contains(unconfirmed_gap_code)) {
-    return corrections_hold_reserved_code();
-  }
-  return edited(std::move(of_tiles), std::make_shared<IndexedChanges>(std::move(ready)), {});
+  return with_changes(std::move(of_tiles), given.overlays, std::move(edits), given.reclass,
+                      {old_map, classes});
 }
 
 Result<OldMap> grid_of_map(ApiClient& client, const Json& document) {

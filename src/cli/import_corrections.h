@@ -4,6 +4,7 @@
 #include <set>
 
 #include "api/client.h"
+#include "census/edit_options.h"
 #include "cli/raster_options.h"
 
 namespace patchcensus {
@@ -12,11 +13,16 @@ struct OldMap : MapInfo {
   std::set<Code> classes;  // Empty unless it is an imported map.
 };
 
-// `reclass` is for the tiles. `edits` is a file's name, or empty. So is `tile_nodata`, unless it is
-// "keep" or "erase".
+struct GivenCorrections {
+  std::vector<RasterArgument> tiles;
+  Reclass reclass;                      // For the tiles.
+  std::string tile_nodata;              // Empty, "keep" or "erase".
+  std::vector<OverlayChoice> overlays;  // With their cells.
+  std::string edits;                    // A file's name, or empty.
+};
+
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_corrections(
-    std::span<const RasterArgument> tiles, const Reclass& reclass, const std::string& edits,
-    const std::string& tile_nodata, const OldMap& old_map);
+    const GivenCorrections& given, const OldMap& old_map);
 
 // Where the cells of a cluster's map lie. `document` is what GET /v1/maps/NAME gave.
 [[nodiscard]] Result<OldMap> grid_of_map(ApiClient& client, const Json& document);

@@ -2,12 +2,13 @@
 
 #include "base/first_error.h"
 #include "base/in_parallel.h"
+#include "census/imported_map.h"
 #include "cli/command.h"
 #include "cli/import_folder.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
-#include "packed/packed_map.h"
+#include "control/surroundings.h"
 #include "packed/write_map.h"
 
 namespace patchcensus {
@@ -46,6 +47,20 @@ Result<Manifest> write_into(const CellSource& source, const std::string& folder,
 }
 
 }  // namespace
+
+Result<std::shared_ptr<const CellSource>> copy_beside(const std::string& folder,
+                                                      const CellSource& source, int threads) {
+  const auto path = (std::filesystem::path(folder) / "..").lexically_normal() /
+                    (".importing-" + real_surroundings().random_id());
+  const auto copy =
+      std::make_shared<std::pair<ImportFolder, std::unique_ptr<PackedMap>>>(path, nullptr);
+  TRY(copy->first.claim());
+  TRY_ASSIGN(std::shared_ptr<Store> store, open_store({.location = path}));
+  ProgressBar bar("Reading", source.info().rect().cell_count());
+  TRY(write_packed_map(source, {.store = *store}, threads, bar.sink()));
+  TRY_ASSIGN(copy->second, open_imported_map(store, ""));
+  return std::shared_ptr<const CellSource>(copy, copy->second.get());
+}
 
 Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads,
                           bool for_regions) {

@@ -9,7 +9,7 @@ namespace {
 Result<> list_products(const std::string& format) {
   std::vector<TableRow> rows{{"name", "product"}};
   Json titles;
-  for (const KnownLegend& known : known_legends()) {
+  for (const KnownLegend& known : all_legends()) {
     rows.push_back({known.name, known.title});
     titles[known.name] = known.title;
   }
@@ -43,8 +43,16 @@ void add_legend_command(CLI::App& app) {
   const auto format = std::make_shared<std::string>();
   command.add_option("legend", *name, "As --legend takes it")->type_name("NAME|FILE");
   add_list_format_option(command, *format);
-  on_run(command,
-         [=] { return name->empty() ? list_products(*format) : print_legend(*name, *format); });
+  const auto option = std::make_shared<std::string>();
+  command.add_option("--as", *option, "Print a table of rules as the JSON of this option")
+      ->check(CLI::IsMember({"reclass", "group"}));
+  on_run(command, [=]() -> Result<> {
+    if (option->empty())
+      return name->empty() ? list_products(*format) : print_legend(*name, *format);
+    TRY_ASSIGN(const Json rules,
+               (*option == "group" ? named_groups() : reclass_rules()).from_text(*name));
+    return print_to_stdout(rules.dump() + '\n');
+  });
 }
 
 }  // namespace patchcensus

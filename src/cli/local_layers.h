@@ -9,6 +9,9 @@ namespace patchcensus {
 struct LocalLayers {
   std::vector<RasterArgument> rasters;
   std::vector<LayerName> names;
+
+  // The job ends in that layer's year, if it has years.
+  [[nodiscard]] Job job_of(size_t layer, Job job) const;
 };
 
 // --band all
@@ -17,7 +20,7 @@ struct LocalLayers {
 }
 
 // A band's layer is named by its description, and a file's by its stem. If two stems are the same,
-// each file is named by its whole path.
-[[nodiscard]] Result<LocalLayers> layers_in(std::vector<RasterArgument> rasters);
+// each file is named by its whole path. The job's years are layers too.
+[[nodiscard]] Result<LocalLayers> layers_in(std::vector<RasterArgument> rasters, const Job& job);
 
 }  // namespace patchcensus

@@ -10,6 +10,7 @@
 #include "census/same_codes.h"
 #include "cli/output_file.h"
 #include "grid/fill_watch.h"
+#include "net/url.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -81,7 +82,28 @@ void list_inputs_if_asked(RasterOptions& options) {
 }  // namespace
 
 bool RasterArgument::is_imported() const {
-  return patchcensus::is_imported(path);
+  return tiles.empty() && patchcensus::is_imported(path);
+}
+
+RasterArgument RasterArgument::with_tiles_of(const ListedMap& map) const {
+  RasterArgument listed = *this;
+  listed.path = map.folder;
+  listed.tiles = map.tiles;
+  for (const Code code : map.no_data_codes) {
+    if (!nodata && fill != "none")
+      listed.fill = (listed.fill ? *listed.fill + ',' : "") + std::to_string(code);
+  }
+  return listed;
+}
+
+Result<RasterArgument> RasterArgument::as_listed() const {
+  if (!tiles.empty()) return *this;
+  TRY_ASSIGN(const auto maps, read_catalogue(path, {.takes_items = false}));
+  if (maps.size() < 2) return maps.empty() ? *this : with_tiles_of(maps.front());
+  return fail(Problem::bad_input,
+              "{} has {} dates, from {} to {}, and so is not one map; import it with --to 'map_*' "
+              "for a map of each.",
+              without_secrets(path), maps.size(), maps.front().date, maps.back().date);
 }
 
 CLI::Option* add_text_option(CLI::App& command, const std::string& flag,
@@ -102,6 +124,9 @@ void RasterArgument::add_to(CLI::App& command) {
       ->type_name("N|NAME|all");
   add_text_option(command, "--nodata", nodata, "In place of the file's no-data value")
       ->type_name("VALUE|none");
+  command
+      .add_option("--on-top", on_top, "Where tiles overlap and differ, which of them by name holds")
+      ->check(CLI::IsMember({"first", "last"}));
   add_text_option(command, "--fill", fill, "Padding, which is left out beside the no-data value")
       ->type_name("VALUE|none");
   add_text_option(command, "--crs", crs, "The CRS of a file that has none, such as EPSG:4326")
@@ -113,8 +138,15 @@ void RasterArgument::add_to(CLI::App& command) {
 
 Result<std::shared_ptr<const CellSource>> RasterArgument::open(
     Job& job, const std::vector<std::string>& outputs) const {
+  if (tiles.empty()) {
+    TRY_ASSIGN(const RasterArgument listed, as_listed());
+    if (!listed.tiles.empty()) return listed.open(job, outputs);
+  }
   if (!is_imported()) {
     RasterOptions options{.outputs = outputs};
+    options.tiles = tiles;
+    options.on_top = on_top_named(on_top);
+    options.onto = onto;
     if (band) options.band = parse_number<int>(*band);
     if (!options.band) options.band_name = band;
     if (nodata) {

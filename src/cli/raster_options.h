@@ -6,7 +6,7 @@
 
 #include "census/job.h"
 #include "cli/command.h"
-#include "grid/source.h"
+#include "raster/tiles/catalogue.h"
 
 namespace patchcensus {
 
@@ -19,8 +19,17 @@ struct RasterArgument {
   std::optional<std::string> crs;
   std::optional<std::string> cell_size;
   bool waits_for_regions = false;  // As in FillTerms.
+  std::string on_top;
+  std::vector<std::string> tiles;  // As in RasterOptions, like the next.
+  std::optional<TargetGrid> onto;
 
   void add_to(CLI::App& command);
+
+  // One of the maps that its catalogue lists.
+  [[nodiscard]] RasterArgument with_tiles_of(const ListedMap& map) const;
+
+  // Itself, or if it is a catalogue, the one map that this lists.
+  [[nodiscard]] Result<RasterArgument> as_listed() const;
 
   [[nodiscard]] bool is_imported() const;
 

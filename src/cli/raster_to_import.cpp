@@ -1,10 +1,11 @@
 #include "cli/raster_to_import.h"
 
-#include "census/class_styles.h"
+#include "analyses/import/import_job.h"
+#include "analyses/import/reclassed_source.h"
 #include "census/legend_rules.h"
-#include "cli/reclassed_source.h"
 #include "grid/band_scale.h"
 #include "packed/packed_map.h"
+#include "raster/tiles/resampled.h"
 
 namespace patchcensus {
 
@@ -14,20 +15,25 @@ void RasterToImport::add_to(CLI::App& command) {
 }
 
 Result<std::shared_ptr<const CellSource>> RasterToImport::open() const {
-  TRY_ASSIGN(Job job, classes.shared_options());
+  return classes.shared_options().and_then(std::bind_front(open_to_import, raster));
+}
+
+Result<std::shared_ptr<const CellSource>> open_to_import(const RasterArgument& raster, Job job) {
   TRY(check_no_background(job, "An imported map"));
   TRY_ASSIGN(std::shared_ptr<const CellSource> source, as_bad_input(raster.open(job)));
   if (const PackedMap* const folder = source->imported()) {
     const BandScale scale = scale_noted_in(source->info(), folder->manifest().classes);
     TRY(check_unit_is_clear(job.reclass.ranges, scale));
   }
-  TRY(check_legend(job, source->info()));
-  TRY(compare_legend(job, *source));
-  if (to_string(job.reclass).size() > max_recoding_bytes) {
-    return fail(Problem::bad_input, "An import's reclass may have 2 MiB of rules; join some.");
+  const bool is_applied = was_read_with(job.reclass, *source);
+  // Tiles are resampled as they are opened. One raster is asked about its fill first.
+  if (raster.onto && (source->imported() != nullptr ||
+                      std::ranges::count(source->info().warnings, note_on_resampling) == 0)) {
+    TRY_ASSIGN(source, with_classes_of(std::move(job), std::move(source), is_applied));
+    TRY_ASSIGN(StoredRaster moved, resampled(std::move(source), *raster.onto));
+    return std::move(moved.cells);
   }
-  if (job.request.empty()) return source;
-  return reclassed_source(source, job.reclass, styles_of(job, source->info()));
+  return with_classes_of(std::move(job), std::move(source), is_applied);
 }
 
 }  // namespace patchcensus

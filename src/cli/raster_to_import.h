@@ -9,7 +9,7 @@ namespace patchcensus {
 // Must stay where it is, and alive, until the command has run.
 struct RasterToImport {
   // What it shares with a job. The imported map has these classes and names for good.
-  const Analysis shared{
+  Analysis shared{
       .name = "import",
       .options = {census_option("reclass"), census_option("group"), census_option("legend")}};
   JobOptions classes;
@@ -19,5 +19,9 @@ struct RasterToImport {
 
   [[nodiscard]] Result<std::shared_ptr<const CellSource>> open() const;
 };
+
+// With the job's classes and their names.
+[[nodiscard]] Result<std::shared_ptr<const CellSource>> open_to_import(const RasterArgument& raster,
+                                                                       Job job);
 
 }  // namespace patchcensus

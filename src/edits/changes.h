@@ -14,7 +14,7 @@ struct GivenChanges {
   Shapes barriers;
   Shapes at;
   double barrier_width_m = 0;
-  std::optional<MapInfo> mask;
+  std::vector<MapInfo> overlays;
 
   [[nodiscard]] uint64_t memory_bytes() const {
     return edits.memory_bytes() + barriers.memory_bytes() + at.memory_bytes();
@@ -30,7 +30,7 @@ struct PlacedChanges {
   Shapes edits;
   Shapes barriers;
   Shapes at;  // Each point is a column and a row, which may be off the map.
-  Sampling mask;
+  std::vector<Sampling> overlays;
 };
 
 [[nodiscard]] std::string encode(const PlacedChanges& changes);
@@ -40,7 +40,7 @@ struct PlacedChanges {
 struct IndexedChanges {
   ShapeIndex edits;
   ShapeIndex barriers;
-  Sampling mask;
+  std::vector<Sampling> overlays;
   Shapes at;
   std::set<Code> classes;     // Of the edits.
   uint64_t memory_bytes = 0;  // If a node has measured it.

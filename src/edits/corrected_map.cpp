@@ -26,6 +26,7 @@ Result<> cover(Cells& cells, const Cells& top, Code clear) {
 }
 
 Result<> check_erases_nothing(const Cells& old_cells, const Cells& changes) {
+  if (std::ranges::count(changes.palette, unconfirmed_gap_code) == 0) return {};
   const Rect& rect = changes.rect();
   for (uint64_t i = 0; i < rect.cell_count(); ++i) {
     if (changes.palette[changes.data()[i]] != unconfirmed_gap_code ||

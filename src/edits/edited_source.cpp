@@ -18,7 +18,10 @@ class EditedSource final : public CellSource, public MapIndex {
 
   [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
   [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
-  [[nodiscard]] Result<> check_unchanged() const override { return map_->check_unchanged(); }
+  [[nodiscard]] Result<> check_unchanged() const override {
+    for (const Overlay& each : terms_.overlays) TRY(each.cells->check_unchanged());
+    return map_->check_unchanged();
+  }
   [[nodiscard]] const PackedMap* imported() const override { return map_->imported(); }
   [[nodiscard]] const MapIndex* index() const override { return map_->index() ? this : nullptr; }
 
@@ -58,10 +61,20 @@ class EditedSource final : public CellSource, public MapIndex {
     return terms_.further.cells != nullptr ? intersect(terms_.further.cells->rect(), rect) : Rect();
   }
   [[nodiscard]] bool is_edited(const Rect& rect) const {
+    for (size_t i = 0; i < terms_.overlays.size(); ++i) {
+      if (is_burnt(i, rect)) return true;
+    }
     return !further_within(rect).empty() || edits_.may_touch(rect);
   }
+  [[nodiscard]] bool is_burnt(size_t overlay, const Rect& rect) const {
+    return terms_.takes_edits && terms_.overlays[overlay].burns &&
+           changes_->overlays[overlay].may_paint(terms_.overlays[overlay], rect);
+  }
+  [[nodiscard]] bool has_mask() const {
+    return !terms_.overlays.empty() && !terms_.overlays.front().burns;
+  }
   [[nodiscard]] bool may_differ(const Rect& rect) const {
-    return terms_.mask || is_edited(rect) || changes_->barriers.may_touch(rect);
+    return has_mask() || is_edited(rect) || changes_->barriers.may_touch(rect);
   }
 
   Result<> change(Cells& cells, const Reclass& applied, const Reclass& to_come) const {
@@ -70,6 +83,14 @@ class EditedSource final : public CellSource, public MapIndex {
       for (const auto& [row, col, end_col] : spans) cells.fill({col, row, end_col - col, 1}, byte);
       return {};
     };
+    const auto paint = [&](size_t overlay) -> Result<> {
+      const Code code = reclassed(applied, terms_.overlays[overlay].burns.value_or(no_data));
+      TRY_ASSIGN(const uint8_t byte, claim_byte(code, cells, to_come));
+      return changes_->overlays[overlay].paint(terms_.overlays[overlay], cells.rect(), byte, cells);
+    };
+    for (size_t i = 0; i < terms_.overlays.size(); ++i) {
+      if (is_burnt(i, cells.rect())) TRY(paint(i));
+    }
     TRY(edits_.draw(cells.rect(), draw));
     if (const Rect part = further_within(cells.rect()); !part.empty()) {
       std::vector<RowSpan> spans;
@@ -80,10 +101,7 @@ class EditedSource final : public CellSource, public MapIndex {
       }
       TRY(draw(terms_.further.code, spans));
     }
-    if (terms_.mask) {
-      TRY_ASSIGN(const uint8_t blank, claim_byte(no_data, cells, to_come));
-      TRY(changes_->mask.blank_out(*terms_.mask, terms_.mask_rule, cells.rect(), blank, cells));
-    }
+    if (has_mask()) TRY(paint(0));
     return draw_barriers(cells, to_come);
   }
 

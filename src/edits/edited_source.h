@@ -1,5 +1,6 @@
-// A map with a job's edits, mask and barriers in it. The ordinary census of this is the job's
-// census. Wherever nothing changes, it passes on the map's index and what is remembered of it.
+// A map with a job's burns, edits, mask and barriers in it. The ordinary census of this is the
+// job's census. Wherever nothing changes, it passes on the map's index and what is remembered of
+// it.
 #pragma once
 
 #include "edits/changes.h"
@@ -19,8 +20,7 @@ struct EditTerms {
   Reclass to_come;  // The reader will apply it. Barriers spare what it makes no-data.
   Reclass applied;  // The map was read with it, so the edits' classes go through it too.
   bool takes_edits = true;
-  std::shared_ptr<const CellSource> mask;  // Null if there is none.
-  Reclass mask_rule;                       // What it leaves of the mask is kept.
+  std::vector<Overlay> overlays;  // A mask is the first, and is applied after the edits.
   FurtherEdit further;
 };
 

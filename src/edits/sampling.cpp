@@ -71,14 +71,15 @@ Result<Sampling> Sampling::between(const MapInfo& map, const MapInfo& other,
   }
   if (error > tolerated_error_cells) {
     return fail(Problem::bad_input,
-                "The mask's CRS ends, tears or has a pole within this map; warp the mask into the "
-                "map's CRS with gdalwarp -r near.");
+                "The CRS of a mask or a burnt raster ends, tears or has a pole within this map; "
+                "import it with --like and the map.");
   }
   const Box centres{
       {0.01, 0.01},
       {static_cast<double>(other.shape.cols) - 0.01, static_cast<double>(other.shape.rows) - 0.01}};
   if (!of_cells.shifts_onto(box_around(found.nodes_), centres).empty()) return found;
-  return fail(Problem::bad_input, "The mask does not overlap the map; check its CRS and extent.");
+  return fail(Problem::bad_input,
+              "A mask or a burnt raster does not overlap the map; check its CRS and extent.");
 }
 
 void Sampling::places_along(double y, double first_x, std::span<Vertex> places) const {
@@ -147,24 +148,45 @@ Rect Sampling::cells_under(const Rect& part, const Rect& whole) const {
   return intersect(grown(under, 1), whole);
 }
 
-Result<> Sampling::blank_out(const CellSource& other, const Reclass& rule, const Rect& part,
-                             uint8_t blank, Cells& cells) const {
-  const Rect under = cells_under(part, other.info().rect());
-  if (under.cell_count() > most_cells_read && part.cell_count() > 1) {
+Result<> check_years(const Overlay& overlay, const Cells& values) {
+  const auto* year =
+      std::ranges::find_if(values.palette, [](Code code) { return code > 1800 && code < 2200; });
+  if (!overlay.counts_years || year == values.palette.end()) return {};
+  return fail(Problem::bad_input,
+              "The raster of --loss-year holds {}, but must hold the years since the first of "
+              "--years; import it with a --reclass that makes those.",
+              *year);
+}
+
+bool Sampling::may_paint(const Overlay& other, const Rect& part) const {
+  if (!other.burns) return true;
+  const Rect under = cells_under(part, other.cells->info().rect());
+  const auto code = under.empty() ? no_data : other.cells->uniform_code(under);
+  return !code || reclassed(other.rule, *code) != no_data;
+}
+
+Result<> Sampling::paint(const Overlay& other, const Rect& part, uint8_t byte, Cells& cells) const {
+  const Rect under = cells_under(part, other.cells->info().rect());
+  if (under.cell_count() > std::max(most_cells_read, 2 * part.cell_count()) &&
+      part.cell_count() > 1) {
     const int64_t step = divide_up(std::max(part.cols, part.rows), 2);
     for (Rect quarter : tiles_of({0, 0, part.cols, part.rows}, {step, step})) {
       quarter.col += part.col;
       quarter.row += part.row;
-      TRY(blank_out(other, rule, quarter, blank, cells));
+      TRY(paint(other, quarter, byte, cells));
     }
     return {};
   }
   thread_local Cells values_of_thread;
   Cells& values = values_of_thread;
-  if (!under.empty()) TRY(other.read(under, values));
+  if (!under.empty()) {
+    TRY(other.cells->read(under, values));
+    TRY(check_years(other, values));
+  }
   std::array<uint8_t, 256> keeps{};
-  std::ranges::transform(values.palette, keeps.begin(),
-                         [&](Code code) { return reclassed(rule, code) == no_data ? 0 : 0xff; });
+  std::ranges::transform(values.palette, keeps.begin(), [&](Code code) {
+    return reclassed(other.rule, code) == no_data ? 0 : 0xff;
+  });
 
   const bool shares_columns = is_upright();
   const auto col_under = [&](double x) {
@@ -197,7 +219,8 @@ Result<> Sampling::blank_out(const CellSource& other, const Reclass& rule, const
     }
     const std::span bytes(cells.at(part.col, row), count);
     std::transform(bytes.begin(), bytes.end(), kept.begin(), bytes.begin(),
-                   [blank](uint8_t byte, uint8_t keep) { return (byte & keep) | (blank & ~keep); });
+                   [byte, painted = static_cast<uint8_t>(other.burns ? 0xff : 0)](
+                       uint8_t own, uint8_t chosen) { return chosen == painted ? byte : own; });
   }
   return {};
 }

@@ -15,17 +15,31 @@ namespace patchcensus {
 // A centre that lies on a side of the other raster's cells belongs to the later column or row.
 inline constexpr double sampling_nudge_cells = 1e-6;
 
+// Another raster that changes a map's cells: a mask, or one that is burnt in.
+struct Overlay {
+  Reclass rule;               // It makes no-data of the values that are not chosen.
+  std::optional<Code> burns;  // What the chosen cells become. A mask erases the others instead.
+  bool counts_years = false;  // Its values are years since a first one.
+  std::shared_ptr<const CellSource> cells;
+};
+
+// Refuses cells of such an overlay that hold years of the calendar.
+[[nodiscard]] Result<> check_years(const Overlay& overlay, const Cells& values);
+
 class Sampling {
  public:
-  Sampling() = default;  // For a job without a mask.
+  Sampling() = default;
 
   // `to_other` is null if both have one CRS. `plane` is the other's.
   [[nodiscard]] static Result<Sampling> between(const MapInfo& map, const MapInfo& other,
                                                 const Transform& to_other, const Plane& plane);
 
-  // Writes `blank` into those of `part`'s cells under which `other` has no data after `rule`.
-  [[nodiscard]] Result<> blank_out(const CellSource& other, const Reclass& rule, const Rect& part,
-                                   uint8_t blank, Cells& cells) const;
+  // Writes `byte` into those of `part`'s cells that the overlay changes.
+  [[nodiscard]] Result<> paint(const Overlay& other, const Rect& part, uint8_t byte,
+                               Cells& cells) const;
+
+  // False only if it changes none. This reads no cell.
+  [[nodiscard]] bool may_paint(const Overlay& other, const Rect& part) const;
 
   void write(Writer& out) const;
   [[nodiscard]] static Sampling read(Reader& in);

@@ -183,6 +183,71 @@ Legend mapbiomas() {
   };
 }
 
+Legend esri() {
+  return {
+      {1, {"Water", "#419bdf"}},
+      {2, {"Trees", "#397d49"}},
+      {4, {"Flooded vegetation", "#7a87c6"}},
+      {5, {"Crops", "#e49635"}},
+      {7, {"Built area", "#c4281b"}},
+      {8, {"Bare ground", "#a59b8f"}},
+      {9, {"Snow and ice", "#a8ebff"}},
+      {10, {"Clouds", "#616161"}},
+      {11, {"Rangeland", "#e3e2c3"}},
+  };
+}
+
+Legend glc_fcs30d() {
+  return {
+      {10, {"Rainfed cropland", "#ffff64"}},
+      {11, {"Herbaceous cropland", "#ffff64"}},
+      {12, {"Tree or shrub cropland", "#ffff00"}},
+      {20, {"Irrigated cropland", "#aaf0f0"}},
+      {51, {"Open evergreen broadleaved forest", "#4c7300"}},
+      {52, {"Closed evergreen broadleaved forest", "#006400"}},
+      {61, {"Open deciduous broadleaved forest", "#aac800"}},
+      {62, {"Closed deciduous broadleaved forest", "#00a000"}},
+      {71, {"Open evergreen needle-leaved forest", "#005000"}},
+      {72, {"Closed evergreen needle-leaved forest", "#003c00"}},
+      {81, {"Open deciduous needle-leaved forest", "#286400"}},
+      {82, {"Closed deciduous needle-leaved forest", "#285000"}},
+      {91, {"Open mixed forest", "#a0b432"}},
+      {92, {"Closed mixed forest", "#788200"}},
+      {120, {"Shrubland", "#966400"}},
+      {121, {"Evergreen shrubland", "#964b00"}},
+      {122, {"Deciduous shrubland", "#966400"}},
+      {130, {"Grassland", "#ffb432"}},
+      {140, {"Lichens and mosses", "#ffdcd2"}},
+      {150, {"Sparse vegetation", "#ffebaf"}},
+      {152, {"Sparse shrubland", "#ffd278"}},
+      {153, {"Sparse herbaceous cover", "#ffebaf"}},
+      {181, {"Swamp", "#00a884"}},
+      {182, {"Marsh", "#73ffdf"}},
+      {183, {"Flooded flat", "#9ebbd7"}},
+      {184, {"Saline", "#828282"}},
+      {185, {"Mangrove", "#f57ab6"}},
+      {186, {"Salt marsh", "#66cdab"}},
+      {187, {"Tidal flat", "#444f89"}},
+      {190, {"Impervious surfaces", "#c31400"}},
+      {200, {"Bare areas", "#fff5d7"}},
+      {201, {"Consolidated bare areas", "#dcdcdc"}},
+      {202, {"Unconsolidated bare areas", "#fff5d7"}},
+      {210, {"Water body", "#0046c8"}},
+      {220, {"Permanent ice and snow", "#ffffff"}},
+  };
+}
+
+Legend tmf() {
+  return {
+      {1, {"Undisturbed moist forest", "#005a00"}},
+      {2, {"Degraded moist forest", "#649b23"}},
+      {3, {"Deforested land", "#ff870f"}},
+      {4, {"Forest regrowth", "#d2fa3c"}},
+      {5, {"Permanent or seasonal water", "#008cbe"}},
+      {6, {"Other land cover", "#ffffff"}},
+  };
+}
+
 // Many of CORINE's rasters number its classes from 1 to 44, in the same order.
 Legend corine_with_both_numberings() {
   Legend both = corine();
@@ -248,6 +313,17 @@ const std::vector<KnownLegend>& known_legends() {
       {"dynamicworld", "Dynamic World", dynamicworld(), {255}},
       {"mapbiomas", "MapBiomas Brazil, collections 8 and 9", mapbiomas(), {0}},
   };
+  return all;
+}
+
+const std::vector<KnownLegend>& all_legends() {
+  static const std::vector<KnownLegend> all = [] {
+    std::vector<KnownLegend> some = known_legends();
+    some.push_back({"esri", "Esri and Impact Observatory, in 9 classes", esri(), {0}});
+    some.push_back({"glc_fcs30d", "GLC_FCS30D", glc_fcs30d(), {0, 250}});
+    some.push_back({"tmf", "JRC Tropical Moist Forest, annual change", tmf(), {0}});
+    return some;
+  }();
   return all;
 }
 

@@ -15,7 +15,11 @@ struct KnownLegend {
   std::set<Code> no_data_codes;  // In the product's files, which do not always declare them.
 };
 
+// Those whose codes may show what a map is.
 [[nodiscard]] const std::vector<KnownLegend>& known_legends();
+
+// Those, and the ones that apply only when they are named.
+[[nodiscard]] const std::vector<KnownLegend>& all_legends();
 
 // Whether a legend's name for a value says that it is no-data, as "NODATA", "Clouds/No Data" and
 // "Not observed" do.

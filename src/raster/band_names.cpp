@@ -35,7 +35,8 @@ Result<std::vector<std::string>> band_names_of(const std::string& path) {
     const std::string folder = path.ends_with('/') ? path : path + "/";
     TRY_ASSIGN(const auto tiles, Snapshot::of(folder, {}));
     TRY_ASSIGN(const Listing listing, list_tiles(*tiles));
-    if (!listing.files.empty()) file = folder + listing.files.front().name;
+    const auto tile = std::ranges::find_if(listing.files, is_tile, &FileVersion::name);
+    if (tile != listing.files.end()) file = path_of_tile(folder, tile->name);
   }
   TRY_ASSIGN(const auto files, Snapshot::of(file, {}));
   return files->run_and_confirm_errors([&] { return names_in(files->name()); });

@@ -30,6 +30,17 @@ struct FileVersion {
   auto operator<=>(const FileVersion&) const = default;
 };
 
+// The grid onto which an import resamples.
+struct TargetGrid {
+  std::string crs;       // Empty for the map's own, if a cell size is given.
+  double cell_size = 0;  // If set, lines lie at its multiples, and the rest follows from the map.
+  Geotransform transform{};
+  Shape shape;
+};
+
+// Which of two tiles holds where both have data, by the order of their names.
+enum class OnTop : uint8_t { neither, first, last };
+
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
@@ -65,6 +76,13 @@ struct RasterOptions {
 
   // If set, CellSource::check_unchanged adds the names in those tiles of a VRT that were read.
   std::shared_ptr<LateNames> late_names;
+
+  // If there are any, the source is a folder of which only these are tiles. They are sorted.
+  std::vector<std::string> tiles;
+
+  // These two are for a folder.
+  OnTop on_top = OnTop::neither;
+  std::optional<TargetGrid> onto;
 
   // The files that the caller means to replace. A source that is made of one of them is refused.
   std::vector<std::string> outputs;
@@ -114,6 +132,10 @@ struct RasterOptions {
 
 // For RasterOptions::nodata, from "none", "nan" or any whole number, such as -3.4e38.
 [[nodiscard]] Result<double> parse_nodata(std::string_view text);
+
+[[nodiscard]] inline OnTop on_top_named(std::string_view name) {
+  return name == "first" ? OnTop::first : name == "last" ? OnTop::last : OnTop::neither;
+}
 
 // `path` is a file, a URL or any name that GDAL knows, such as /vsis3/bucket/key.
 // Whatever is wrong with the file is Problem::bad_input, here or from a later read().

@@ -144,7 +144,11 @@ def test_nodata_overrules_what_the_tiles_declare(cli, tiles):
 
 def test_tiles_that_overlap_by_one_cell_are_named(cli, tiles):
     tile(299, 399, "extra.tif")
-    assert "extra.tif overlaps r200c300.tif" in cli.refusal("run", "tiles")
+    assert cli.census("tiles")["classes"]  # They agree there.
+    extra = gdal.Open("tiles/extra.tif", gdal.GA_Update)
+    extra.WriteArray(np.array([[33]]))
+    del extra
+    assert "r200c300.tif overlaps extra.tif" in cli.refusal("run", "tiles")
 
 
 def test_a_damaged_or_missing_tile_is_named(cli, tiles):

@@ -50,6 +50,7 @@ VALUES = {
     "barriers": ("roads.geojson", Path("roads.geojson"), '"roads.geojson"'),
     "barrier_width": ("300m", "300m", '"300m"'),
     "mask": ("later:..24", "later:..24", '"later:..24"'),
+    "burn": ("later:2=12;later:18=2", ["later:2=12", "later:18=2"], 'c("later:2=12", "later:18=2")'),
     "mmu": ("40ha", "40ha", '"40ha"'),
     "mmu_fill": ("12", "12", '"12"'),
     "at": ("points.geojson", "points.geojson", 'sf::read_sf("points.geojson")'),
@@ -83,20 +84,20 @@ KINDS_AND_OPTIONS = [
     ("census", "group bbox"),
     ("census", "grid window"),
     ("census", "regions region_field invalid region_table"),
-    ("census", "edits mask barriers barrier_width mmu mmu_fill"),
+    ("census", "burn edits mask barriers barrier_width mmu mmu_fill"),
     ("census", "at patches"),
     ("census", "largest patches"),
     ("census", "grid grid_origin window"),
     ("change", "grid grid_origin window"),
     ("density", "forest side grid grid_origin window"),
-    ("rank", "to_class regions region_field connectivity reclass legend edits mask barriers barrier_width window "
+    ("rank", "to_class regions region_field connectivity reclass legend burn edits mask barriers barrier_width window "
              "count_boundary contrast max_classes edge_depth convention map_units tile no_reuse"),
     ("rank", "to_class regions region_field group bbox metrics"),
     ("rank", "to_class regions region_field region invalid"),
-    ("change", "edits mask mmu mmu_fill"),
-    ("density", "forest side edits mask mmu mmu_fill density"),
-    ("focal", "metric side stride edits mask mmu mmu_fill focal"),
-    ("morphology", "forest edits mask mmu mmu_fill morphology"),
+    ("change", "burn edits mask mmu mmu_fill"),
+    ("density", "forest side burn edits mask mmu mmu_fill density"),
+    ("focal", "metric side stride burn edits mask mmu mmu_fill focal"),
+    ("morphology", "forest burn edits mask mmu mmu_fill morphology"),
     ("census", "regions region_field group"),
     ("census", "regions region_field region invalid"),
     ("census", "points region_field radii min_cells patches"),
@@ -252,6 +253,7 @@ def test_no_option_is_left_out():
         sent_by_qgis = {name for job in JOBS if job.kind == kind and job.is_in_qgis for name in (*job.options, *job.files)}
         declared = {option["name"] for option in DECLARED[kind]}
         sent.add("geoparquet")  # By test_geoparquet, since the tables of these jobs are CSV.
+        declared -= {"loss_year", "years"}  # They give layers, and test_burns.py sends them.
         assert declared <= sent and declared - NOT_IN_QGIS[kind] <= sent_by_qgis, kind
 
 

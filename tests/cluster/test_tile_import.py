@@ -65,8 +65,10 @@ def test_a_bad_tile_is_named_and_leaves_no_map(cluster, tiles):
         victim.write_bytes(content)
         assert str(victim) in refusal(cluster, f"file://{tiles}/")
     victim.write_bytes(whole)
-    shutil.copy(victim, tiles / "again.tif")
-    assert "again.tif overlaps whole_2_4.tif" in refusal(cluster, f"file://{tiles}/")
+    again = gdal.Open(str(shutil.copy(victim, tiles / "again.tif")), gdal.GA_Update)
+    again.WriteArray(again.ReadAsArray()[::-1].copy())
+    del again
+    assert "whole_2_4.tif overlaps again.tif" in refusal(cluster, f"file://{tiles}/")
     (tiles / "again.tif").rename(tiles / "whole_2_4.tif.msk")
     assert "whole_2_4.tif.msk could not be read" in refusal(cluster, f"file://{tiles}/")
 

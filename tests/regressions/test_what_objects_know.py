@@ -246,7 +246,7 @@ def test_c109_a_new_map_heeds_the_no_data_of_a_tiles_layer(nodata, change, hecta
 def corrected_by(tile):
     core.QgsProject.instance().addMapLayer(tile)
     try:
-        new = processing.run("patchcensus:updatemap", dict(INPUT="land.tif", TILES=[tile], OUTPUT=TEMPORARY))
+        new = processing.run("patchcensus:updatemap", dict(INPUT="land.tif", TILES=[tile], TILE_NODATA=2, OUTPUT=TEMPORARY))
     except core.QgsProcessingException:
         return "refused"
     return areas(IMPORTED=new["OUTPUT"])[21]

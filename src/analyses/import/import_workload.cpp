@@ -3,11 +3,14 @@
 #include "analyses/analysis.h"
 #include "analyses/even_shards.h"
 #include "analyses/import/description_limits.h"
+#include "analyses/import/import_job.h"
 #include "analyses/import/packed_upload.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "census/imported_map.h"
+#include "census/overlay_codes.h"
 #include "edits/corrected_map.h"
+#include "grid/band_scale.h"
 #include "grid/fill_inquiry.h"
 #include "grid/grid_bytes.h"
 #include "packed/write_map.h"
@@ -29,6 +32,19 @@ uint64_t most_spool_bytes(const Order& order) {
   return (64 << 20) + 16 * std::min(order.max_stored_bytes, UINT64_MAX / 32);
 }
 
+Result<std::shared_ptr<const CellSource>> open_burns(const Json& source, const CellSource& old_map,
+                                                     const std::shared_ptr<Store>& store,
+                                                     const WorkerCache& cache) {
+  TRY_ASSIGN(const Job job, job_of_import(source));
+  std::vector<OverlayChoice> overlays = overlays_of(job);
+  for (size_t i = 0; OverlayChoice & each : overlays) {
+    TRY_ASSIGN(each.cells, open_imported_map(store, source.at("overlays").at(i++), cache.files));
+    TRY(check_codes_of_overlay(each, codes_of(*each.cells)));
+  }
+  return with_changes(corrections_from(old_map.info(), {}, {}, no_data), overlays, {}, job.reclass,
+                      codes_of(old_map));
+}
+
 Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
                                                       const std::shared_ptr<Store>& store,
                                                       const S3Sources& s3, uint64_t memory_bytes,
@@ -40,7 +56,9 @@ Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
   if (source.contains("from")) {
     TRY_ASSIGN(std::shared_ptr<const CellSource> old_map,
                open_imported_map(store, source["from"].at("folder"), cache.files));
-    TRY_ASSIGN(auto corrections, open_packed_upload(store, source.at("upload")));
+    TRY_ASSIGN(auto corrections, source.contains("upload")
+                                     ? open_packed_upload(store, source["upload"])
+                                     : open_burns(source, *old_map, store, cache));
     TRY(check_same_grid(old_map->info(), corrections->info()));
     return corrected(std::move(old_map), std::move(corrections));
   }
@@ -55,6 +73,10 @@ Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
   }
   TRY_ASSIGN(StrangersSource url, url_source_of(source, s3, memory_bytes));
   url.options.spool_bytes = most_spool_bytes(order);
+  if (source.contains("like")) {
+    TRY_ASSIGN(const auto like, open_imported_map(store, source["like"].at("folder")));
+    url.options.onto = {like->info().crs_wkt, 0, like->info().transform, like->info().shape};
+  }
   return open_url_source(url, order.carried, *store);
 }
 
@@ -83,15 +105,18 @@ Result<std::optional<FillTerms>> fill_question_of(const Order& order) {
   if (!source.contains("url") && !source.contains("files")) return std::nullopt;
   TRY_ASSIGN(const RasterOptions options, options_for_stranger(source, 0));
   if (options.settles_fill()) return std::nullopt;
-  return FillTerms{options.fill};
+  TRY_ASSIGN(const Job job, job_of_import(source));
+  return FillTerms{options.fill, job.reclass, job.legend};
 }
 
 class Import final : public Workload {
  public:
-  Import(const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
-         WorkerCache cache, std::optional<FillTerms> terms)
+  Import(const Order& order, std::shared_ptr<const CellSource> as_read,
+         std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store, WorkerCache cache,
+         std::optional<FillTerms> terms)
       : folder_(order.output_folder),
         max_stored_bytes_(order.max_stored_bytes),
+        as_read_(std::move(as_read)),
         source_(std::move(source)),
         store_(std::move(store)),
         cache_(std::move(cache)),
@@ -172,6 +197,7 @@ class Import final : public Workload {
 
   std::string folder_;
   uint64_t max_stored_bytes_;
+  std::shared_ptr<const CellSource> as_read_;  // Before any reclass.
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
@@ -206,8 +232,16 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
   TRY(check_fits_a_cluster(source->info().shape));
   TRY(check_description(source->info()));
   TRY_ASSIGN(auto question, fill_question_of(order));
-  return std::make_shared<Import>(order, std::move(source), std::move(store), std::move(cache),
-                                  std::move(question));
+  auto reclassed = source;
+  if (const Json request = Json::parse(order.request); request.contains("url")) {
+    TRY_ASSIGN(Job job, job_of_import(request));
+    if (!question)
+      std::erase_if(job.reclass.of_legend, [](const auto& rule) { return rule.second == no_data; });
+    TRY(check_unit_is_clear(job.reclass.ranges, scale_noted_in(source->info(), {})));
+    TRY_ASSIGN(reclassed, with_classes_of(std::move(job), source, /*is_applied=*/false));
+  }
+  return std::make_shared<Import>(order, std::move(source), std::move(reclassed), std::move(store),
+                                  std::move(cache), std::move(question));
 }
 
 }  // namespace patchcensus

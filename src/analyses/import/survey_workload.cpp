@@ -21,7 +21,9 @@ class Survey final : public Workload {
 
   // A wrong address or key fails the job here, and not only after every leaf has met it.
   Result<> prepare(const std::vector<Part>& /*parts*/) const override {
-    if (!is_folder() || !source_.url.starts_with("s3://")) return {};
+    if (!is_folder_url(source_.url) || !source_.options.tiles.empty() ||
+        !source_.url.starts_with("s3://"))
+      return {};
     const auto listed = list_files(source_.url, source_.options);
     if (listed || listed.error().problem == Problem::unavailable) return {};
     return fail(Error{Problem::bad_input, listed.error().message});
@@ -55,7 +57,7 @@ class Survey final : public Workload {
   [[nodiscard]] double share_of_the_rest() const override { return 0.01; }
 
  private:
-  [[nodiscard]] bool is_folder() const { return is_folder_url(source_.url); }
+  [[nodiscard]] bool is_folder() const { return is_set_of_tiles(source_.url, source_.options); }
 
   static Result<TileHeaders> decode_answer(std::string_view answer) {
     if (auto headers = decode_tile_headers(answer)) return headers;

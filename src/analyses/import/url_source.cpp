@@ -36,6 +36,10 @@ Result<StrangersSource> url_source_of(const Json& source, const S3Sources& s3,
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
   TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));
   options.s3 = s3;
+  options.tiles = source.value("tiles", std::vector<std::string>());
+  options.on_top = on_top_named(source.value("on_top", ""));
+  if (source.contains("to_cell_size") || source.contains("like"))
+    options.onto = {source.value("to_crs", ""), source.value("to_cell_size", 0.0)};
   std::string url = source.at("url");
   options.login = take_login(url);
   return StrangersSource{url, options};

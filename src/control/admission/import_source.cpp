@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <cctype>
 
+#include "analyses/import/import_job.h"
 #include "analyses/import/import_workload.h"
 #include "base/json_number.h"
+#include "census/legend_rules.h"
 #include "control/names.h"
 #include "net/url.h"
-#include "raster/open_raster.h"
+#include "raster/tiles/tile_listing.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -100,12 +102,52 @@ Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings)
   return with_band_and_nodata(fields);
 }
 
+Result<> check_resampling(const Json& fields) {
+  const Json on_top = fields.value("on_top", Json("last"));
+  if (on_top != "first" && on_top != "last")
+    return fail(Problem::bad_input, R"("on_top" must be "first" or "last".)");
+  const Json size = fields.value("to_cell_size", Json());
+  if (size.is_null()
+          ? !fields.contains("to_crs") && !fields.contains("to_cell_size")
+          : size.is_number() && size > 0 && fields.value("to_crs", Json("")).is_string() &&
+                !fields.contains("like")) {
+    return {};
+  }
+  return fail(
+      Problem::bad_input,
+      R"(To resample, give either "like", or a "to_cell_size" above 0 with any "to_crs" as text.)");
+}
+
+Result<> check_tiles(const std::string& folder, Json& tiles,
+                     const std::vector<std::string>& prefixes) {
+  const auto is_name = [](const Json& tile) {
+    return tile.is_string() && tile != "" &&
+           tile.get_ref<const std::string&>().find('?') == std::string::npos;
+  };
+  if (!folder.ends_with('/') || folder.find('?') != folder.npos || !tiles.is_array() ||
+      tiles.empty() || tiles.size() > max_tiles || !std::ranges::all_of(tiles, is_name)) {
+    return fail(
+        Problem::bad_input,
+        R"("tiles" must list up to {} names below a "url" that ends in a slash, and none may have a query; import others with --upload.)",
+        max_tiles);
+  }
+  tiles = tiles.get<std::set<std::string>>();
+  for (const Json& tile : tiles) TRY(check_url(folder + tile.get<std::string>(), prefixes));
+  return {};
+}
+
 Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
-  TRY(check_fields(fields, {"url", "band", "nodata", "fill", "crs", "cell_size"}));
+  TRY(check_fields(fields, {"url", "tiles", "on_top", "to_crs", "to_cell_size", "like", "reclass",
+                            "group", "legend", "band", "nodata", "fill", "crs", "cell_size"}));
   if (!fields["url"].is_string()) return fail(Problem::bad_input, "\"url\" must be text.");
   TRY_ASSIGN(Json source, with_band_and_nodata(fields));
   const std::string url = source["url"];
   TRY(check_url(url, prefixes));
+  if (source.contains("tiles")) TRY(check_tiles(url, source["tiles"], prefixes));
+  TRY(check_resampling(source));
+  TRY_ASSIGN(const Job job, job_of_import(source));
+  TRY(check_no_background(job, "An imported map"));
+  for (const auto& [name, value] : job.request.items()) source[name] = value;
   if (url.starts_with("file://")) {
     source["within"] =
         *std::ranges::find_if(prefixes, [&](auto& prefix) { return is_below(url, prefix); });
@@ -161,11 +203,20 @@ Result<Json> import_source_from(const Json& fields, const ControlSettings& setti
   if (fields.contains("url")) return url_source(fields, settings.import_url_prefixes);
   if (fields.contains("upload") && fields["upload"].is_string()) {
     if (fields.contains("files")) return geotiff_source(fields, settings);
-    TRY(fields.contains("from") ? check_fields(fields, {"upload", "from", "from_version"})
-                                : check_fields(fields, {"upload", "from"}));
+    TRY(fields.contains("from")
+            ? check_fields(fields, {"upload", "from", "from_version", "tile_nodata"})
+            : check_fields(fields, {"upload", "from"}));
     return fields;
   }
-  return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");
+  if (fields.contains("from")) {
+    TRY(check_fields(fields, {"from", "from_version", "burn", "loss_year", "years", "reclass"}));
+    TRY_ASSIGN(const Job job, job_of_import(fields));
+    if (needs_placing(job.request) && job.reclass.merged_into().empty()) return fields;
+    return fail(
+        Problem::bad_input,
+        R"(Without an upload, "from" needs "burn" or "loss_year", and a "reclass" can only name a new class, as in 7=7.)");
+  }
+  return fail(Problem::bad_input, R"(An import needs one of "synth", "url", "upload" and "from".)");
 }
 
 }  // namespace patchcensus

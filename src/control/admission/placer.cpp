@@ -67,7 +67,8 @@ std::string version_of(const RegionSetRecord& set) {
 
 std::map<std::string, std::string> Placing::inputs() const {
   std::map<std::string, std::string> versions;
-  if (resolved.mask) versions["maps/" + resolved.mask->record.name] = resolved.mask->record.version;
+  for (const auto& [map, asked] : resolved.overlays)
+    versions["maps/" + map.record.name] = map.record.version;
   if (zones) versions["maps/" + zones->name] = zones->version;
   if (!set.name.empty()) versions["regions/" + set.name] = version_of(set);
   for (const auto& [use, each] : resolved.shape_sets)

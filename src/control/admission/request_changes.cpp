@@ -3,6 +3,7 @@
 #include "analyses/request_tail.h"
 #include "census/edit_options.h"
 #include "census/fit_to_map.h"
+#include "census/overlay_codes.h"
 #include "census/same_codes.h"
 #include "census/same_place.h"
 #include "control/region_sets.h"
@@ -62,14 +63,13 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
   TRY(reserve(memory_per_geojson_byte * bytes));
   TRY_ASSIGN(GivenChanges given, changes_given(placing, text_of));
   ChangesOnMaps changes;
-  if (resolved.mask) {
-    changes.mask_folder = resolved.mask->record.folder;
-    TRY_ASSIGN(const auto mask, facts_of(changes.mask_folder));
-    given.mask = mask->info;
-    TRY(check_codes_of_mask(resolved.mask_rule, {mask->info, mask->classes}));
+  for (const auto& [map, asked] : resolved.overlays) {
+    TRY_ASSIGN(const auto facts, facts_of(changes.overlay_folders.emplace_back(map.record.folder)));
+    given.overlays.push_back(facts->info);
+    TRY(check_codes_of_overlay(asked, {facts->info, facts->classes}));
   }
   std::map<std::string, size_t> grids;
-  const std::set<Code> codes = classes_of_edits(given);
+  const std::set<Code> codes = classes_of_edits(given, overlays_of(resolved.job));
   TRY_ASSIGN(const auto first, facts_of(resolved.maps.front().record.folder));
   for (const auto& each : resolved.maps) {
     TRY_ASSIGN(const auto facts, facts_of(each.record.folder));

@@ -1,5 +1,6 @@
 #include "control/admission/requests.h"
 
+#include "analyses/import/import_job.h"
 #include "analyses/request_tail.h"
 #include "census/edit_options.h"
 #include "control/admission/import_source.h"
@@ -104,7 +105,7 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
 }
 
 void bind_beside_maps(const Stored<MapRecord>& map, Proposal& proposal) {
-  proposal.job.further_inputs = {{map.record.name, map.record.version, map.record.folder}};
+  proposal.job.further_inputs.push_back({map.record.name, map.record.version, map.record.folder});
   proposal.transaction.conditions.push_back({keys::maps + map.record.name, map.revision});
 }
 
@@ -112,7 +113,7 @@ Result<> add_changes(const Resolved& asked, const StoredRegions& placed, Proposa
   const std::string versions = asked.request.substr(json_of_request(asked.request).size());
   if (!placed.request_tail || versions != placed.versions_in_tail) return outdated_regions();
   proposal.job.request = with_tail(proposal.job.request, placed.request_tail);
-  if (asked.mask) bind_beside_maps(*asked.mask, proposal);
+  for (const FoundOverlay& each : asked.overlays) bind_beside_maps(each.map, proposal);
   return {};
 }
 
@@ -192,6 +193,20 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
     source["from"] = {
         {"name", name}, {"version", old_map.record.version}, {"folder", old_map.record.folder}};
     if (!old_map.record.legend.empty()) source["from"]["has_legend"] = true;
+    TRY_ASSIGN(Job job, job_of_import(source));
+    TRY_ASSIGN(const auto overlays, find_overlays({context.live(), caller}, job));
+    if (source.contains("burn")) source["burn"] = job.request["burn"];
+    for (const FoundOverlay& each : overlays) {
+      bind_beside_maps(each.map, proposal);
+      source["overlays"].push_back(each.map.record.folder);
+    }
+  }
+  if (source.contains("like")) {
+    TRY_ASSIGN(const std::string name, take_map_name(source, "like"));
+    TRY_ASSIGN(const auto like, find_map({context.live(), caller}, name));
+    bind_beside_maps(like, proposal);
+    source["like"] = {
+        {"name", name}, {"version", like.record.version}, {"folder", like.record.folder}};
   }
   proposal.job.request = source.dump();
   return proposal;

@@ -110,23 +110,8 @@ Result<> add_legends(Resolved& found, Json request) {
   return {};
 }
 
-Result<> add_mask(const Visible& live, Resolved& found, Json& request) {
-  if (const auto mask = mask_of(found.job)) {
-    if (!check_name("map", mask->raster)) {
-      return fail(Problem::bad_input,
-                  "On a cluster, a mask is the name of a map; import it first, with a --reclass "
-                  "if it holds heights or the like.");
-    }
-    TRY_ASSIGN(found.mask, find_map(live, mask->raster));
-    found.mask_rule = mask->rule;
-    const std::string narrower = mask_without_no_data(*mask, found.mask->record.legend);
-    if (!narrower.empty()) request["mask"] = found.job.request["mask"] = narrower;
-  }
-  return {};
-}
-
 Result<> add_versions(const Visible& live, Resolved& found) {
-  if (found.mask) found.request += "\n" + found.mask->record.version;
+  for (const FoundOverlay& each : found.overlays) found.request += "\n" + each.map.record.version;
   for (const ShapeUse use : all_shape_uses) {
     const auto name = found.job.request.find(name_of(use));
     if (name == found.job.request.end() || !name->is_string()) continue;
@@ -139,6 +124,27 @@ Result<> add_versions(const Visible& live, Resolved& found) {
 
 }  // namespace
 
+Result<std::vector<FoundOverlay>> find_overlays(const Visible& live, Job& job) {
+  std::vector<FoundOverlay> found;
+  if (job.request.contains("burn") && job.request["burn"].is_string())
+    job.request["burn"] = Json::array({job.request["burn"]});
+  for (size_t burns = 0; const OverlayChoice& choice : overlays_of(job)) {
+    if (!check_name("map", choice.raster)) {
+      return fail(choice.about(
+          {Problem::bad_input,
+           "On a cluster, a mask is the name of a map; import it first, with a --reclass "
+           "if it holds heights or the like."}));
+    }
+    TRY_ASSIGN(const auto map, find_map(live, choice.raster));
+    found.push_back({map, choice});
+    if (choice.counts_years) continue;
+    Json& text = choice.burns ? job.request["burn"][burns++] : job.request["mask"];
+    const std::string narrower = mask_without_no_data(choice, map.record.legend);
+    if (!narrower.empty()) text = choice.text_with(narrower);
+  }
+  return found;
+}
+
 bool Resolved::is_current(const LiveRecords& live) const {
   const auto is_same = [&](const Stored<MapRecord>& map) {
     const auto* now = find_in(live.maps, map.record.name);
@@ -148,7 +154,8 @@ bool Resolved::is_current(const LiveRecords& live) const {
     const auto* now = find_in(live.region_sets, set.name);
     if (now == nullptr || now->record.upload_id != set.upload_id) return false;
   }
-  return std::ranges::all_of(maps, is_same) && (!mask || is_same(*mask));
+  return std::ranges::all_of(maps, is_same) &&
+         std::ranges::all_of(overlays, is_same, &FoundOverlay::map);
 }
 
 Result<std::string> take_map_name(Json& request, const std::string& field) {
@@ -169,7 +176,8 @@ Result<Resolved> resolve(const Visible& live, Json request) {
   Resolved found;
   TRY_ASSIGN(found.job, read_job(request));
   TRY(check_filters_have_a_table(found.job));
-  found.has_layers = is_list && analysis_of(found.job).maps.size() == 1;
+  const size_t years = years_of(found.job.request).size();
+  found.has_layers = (is_list || years > 0) && analysis_of(found.job).maps.size() == 1;
   if (!found.has_layers && std::ranges::none_of(names, is_pattern)) {
     TRY(check_map_count(found.job, names.size()));
   }
@@ -177,13 +185,18 @@ Result<Resolved> resolve(const Visible& live, Json request) {
   TRY(check_map_count(found.job, found.maps_per_layer()));
   if (found.has_layers) {
     TRY(check_each_is_named_once(found.maps));
+    TRY(check_one_map_for_years(found.job.request, found.maps.size()));
+    if (years > 0) found.maps.resize(years, found.maps.front());
     for (const Option& option : analysis_of(found.job).options) {
       if (option.output == OutputKind::none || option.fallback != true) continue;
       if (request.value(option.name, Json()).is_null()) found.job.request[option.name] = false;
     }
     TRY(check_may_have_layers(found.job));
   }
-  TRY(add_mask(live, found, request));
+  TRY_ASSIGN(found.overlays, find_overlays(live, found.job));
+  for (const char* name : {"mask", "burn"}) {
+    if (found.job.request.contains(name)) request[name] = found.job.request[name];
+  }
   TRY(add_legends(found, std::move(request)));
   TRY(add_versions(live, found));
   return found;

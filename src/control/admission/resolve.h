@@ -2,12 +2,21 @@
 #pragma once
 
 #include "analyses/analysis.h"
+#include "census/edit_options.h"
 #include "control/visible.h"
 
 namespace patchcensus {
 
 // The GeoJSON of a request's edits and barriers, by the option's name. The request has its hash.
 using SentShapes = std::map<std::string, std::shared_ptr<const std::string>>;
+
+struct FoundOverlay {
+  Stored<MapRecord> map;
+  OverlayChoice asked;
+};
+
+// Those that the job names. Its rules then also drop the no-data of those maps' saved legends.
+[[nodiscard]] Result<std::vector<FoundOverlay>> find_overlays(const Visible& live, Job& job);
 
 struct Resolved {
   Job job;                              // Not yet fitted to any map.
@@ -17,8 +26,7 @@ struct Resolved {
   bool names_a_legend = false;          // If so, it takes none of those.
 
   // What else it reads. `request` ends with their versions, after a newline.
-  std::optional<Stored<MapRecord>> mask;
-  Reclass mask_rule;  // As it was asked. The job's also drops the no-data of the mask's legend.
+  std::vector<FoundOverlay> overlays;
   std::map<std::string, RegionSetRecord> shape_sets;  // By the option's name.
 
   // How often the job is done, and the maps that it reads each time.

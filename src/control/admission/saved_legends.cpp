@@ -44,7 +44,7 @@ Json joint_legend(const std::string& saved, const std::string& other_saved) {
 }
 
 // An imported map holds only whole numbers, so a range may end halfway between two.
-std::string mask_without_no_data(const MaskChoice& mask, const std::string& saved) {
+std::string mask_without_no_data(const OverlayChoice& mask, const std::string& saved) {
   std::set<Code> dropped = no_data_of(saved);
   std::erase_if(dropped, [&](Code code) {
     return mask.rule.singles.contains(code) || reclassed(mask.rule, code) == no_data;

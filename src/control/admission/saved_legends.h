@@ -13,7 +13,7 @@ namespace patchcensus {
 [[nodiscard]] Json joint_legend(const std::string& saved, const std::string& other_saved);
 
 // The option's text, with a rule that also drops the legend's no-data. Empty if `mask` does so.
-[[nodiscard]] std::string mask_without_no_data(const MaskChoice& mask, const std::string& saved);
+[[nodiscard]] std::string mask_without_no_data(const OverlayChoice& mask, const std::string& saved);
 
 // Whether a new version keeps the legend of the one that it replaces. It does if it holds a code
 // that would otherwise become land, and is refused if it then seems to follow another scheme.

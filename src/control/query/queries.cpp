@@ -1,5 +1,6 @@
 #include "control/query/queries.h"
 
+#include "analyses/layer_orders.h"
 #include "base/called_off.h"
 #include "base/working_for.h"
 #include "cluster/death_note.h"
@@ -285,7 +286,9 @@ void Queries::write_answer(Asked& asked) {
                         asked.accepts_zstd && is_mostly_compressed(all.layers)};
   std::vector<LayerName> names;
   names.reserve(resolved.maps.size());
-  for (const auto& map : resolved.maps) names.push_back({map.record.name, map.record.version});
+  for (const auto& map : resolved.maps)
+    names.push_back(
+        {name_of_layer(resolved.request, names.size(), map.record.name), map.record.version});
   if (is_quick_to_write(all, form))
     return conclude(asked, answer_of(names, all.layers, all.run, form));
   gate_.offload(

@@ -52,8 +52,8 @@ tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view 
 }
 
 bool keeps_most_folds(const Job& job) {
-  return !job.request.contains("barriers") && !job.request.contains("mask") &&
-         !job.request.contains("mmu");
+  return std::ranges::none_of(std::array{"barriers", "mask", "mmu", "burn", "loss_year"},
+                              [&](const char* name) { return job.request.contains(name); });
 }
 
 uint64_t cost_of_rims(const Rect& landscape, const Job& job) {
@@ -161,6 +161,11 @@ std::string key_of_landscape(const std::string& request) {
   return "landmarks " + sha256_of(options.dump().append(request, text.size()));
 }
 
+// Layers with one order and the same of this have the same request.
+std::string own_part_of_request(const Resolved& resolved, size_t layer) {
+  return resolved.maps[layer].record.legend + name_of_layer(resolved.request, layer, "");
+}
+
 // A worker computes a layer from its order, its polygons and the folders of its maps, which never
 // change. So the key is all of those as the worker gets them, and no option can be forgotten.
 Result<> add_keys(QueryPlan& plan) {
@@ -169,7 +174,8 @@ Result<> add_keys(QueryPlan& plan) {
   std::map<std::pair<const Order*, std::string>, std::string> hashes;
   for (size_t layer = 0; layer < plan.layers.size(); ++layer) {
     TRY(check_still_wanted());
-    std::string& hash = hashes[{plan.layers[layer].order.get(), maps[layer].record.legend}];
+    std::string& hash = hashes[{plan.layers[layer].order.get(),
+                                own_part_of_request(plan.placing->resolved, layer)}];
     if (hash.empty()) {
       Order order = plan.order_of({.layers = {layer}});
       if (!order.layers.empty()) order = order_of_layer(order, 0);
@@ -284,7 +290,8 @@ Order QueryPlan::order_of(const QueryPiece& piece) const {
   for (const size_t layer : piece.layers) {
     for (const auto& map : std::span(resolved.maps).subspan(layer, resolved.maps_per_layer())) {
       order.map_folders.push_back(map.record.folder);
-      if (resolved.maps_per_layer() == 1) order.layers.push_back({map.record.name});
+      if (resolved.maps_per_layer() == 1)
+        order.layers.push_back({name_of_layer(resolved.request, layer, map.record.name)});
     }
   }
   if (order.carried.empty()) return order;
@@ -315,7 +322,7 @@ QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers) const {
   std::map<std::pair<const Order*, std::string>, LayerPlan> plans;
   for (const size_t number : some_layers) {
     const LayerPlan& layer = layers[number];
-    LayerPlan& like = plans[{layer.order.get(), resolved.maps[number].record.legend}];
+    LayerPlan& like = plans[{layer.order.get(), own_part_of_request(resolved, number)}];
     if (!like.order) {
       const std::string key =
           key_of_landscape(order_of_layer(order_of({.layers = {number}}), 0).request);

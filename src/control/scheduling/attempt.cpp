@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include "analyses/import/uploaded_geotiff.h"
+#include "analyses/layer_orders.h"
 #include "analyses/regions/region_attachments.h"
 #include "analyses/workloads.h"
 
@@ -72,7 +73,8 @@ std::string document_of(const JobRecord& job, const Outcome& outcome) {
   if (!job.has_layers) return on_one_line(outcome.document);
   std::vector<LayerName> names;
   names.reserve(job.maps.size());
-  for (const BoundMap& map : job.maps) names.push_back({map.name, map.version});
+  for (const BoundMap& map : job.maps)
+    names.push_back({name_of_layer(job.request, names.size(), map.name), map.version});
   return document_of_layers(names, outcome.layers, outcome.document.at("run"));
 }
 
@@ -209,8 +211,8 @@ Order Attempt::order() const {
     order.map_folders.push_back(map.folder);
     if (!job.has_layers) continue;
     const auto own = job.further_regions_keys.find(map.name);
-    order.layers.push_back(
-        {map.name, own == job.further_regions_keys.end() ? job.regions_key : own->second});
+    order.layers.push_back({name_of_layer(job.request, order.layers.size(), map.name),
+                            own == job.further_regions_keys.end() ? job.regions_key : own->second});
   }
   return order;
 }

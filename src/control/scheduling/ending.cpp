@@ -105,11 +105,12 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   const auto* holder = find_in(live.maps, map.name);
   map.accepted = job.created;
   map.generation = live.generation;
-  for (const BoundMap& corrected : job.record.further_inputs) {
+  const Json request = Json::parse(job.record.request, nullptr, false);
+  if (request.contains("from") && !job.record.further_inputs.empty()) {
+    const BoundMap& corrected = job.record.further_inputs.front();
     if (const MapRecord* old = record_of_version(live, corrected.version)) {
       map.legend = old->legend;
-    } else if (Json::parse(job.record.request, nullptr, false)
-                   .contains(Json::json_pointer("/from/has_legend"))) {
+    } else if (request.contains(Json::json_pointer("/from/has_legend"))) {
       // A legend may leave classes out, so without it the new map would give other numbers.
       return ending_as_failed(
           context, job,

@@ -186,15 +186,16 @@ Result<> Snapshot::check_unchanged() {
   for (const auto& [spelling, name] : absent) names.push_back(spelling);
   constexpr size_t most_threads = 16;  // They mostly wait for a server.
   FirstError error;
-  in_parallel(std::min(most_threads, names.size() / 4), names.size(), [&](const auto& next) {
-    for (auto i = next(); i && !error.failed(); i = next()) {
-      if (const auto found = absent.find(names[*i]); found != absent.end()) {
-        error.note(check_is_absent(found->first, found->second));
-      } else {
-        error.note(open(names[*i]));
-      }
-    }
-  });
+  in_parallel(options_.is_in_sandbox() ? 1 : std::min(most_threads, names.size() / 4), names.size(),
+              [&](const auto& next) {
+                for (auto i = next(); i && !error.failed(); i = next()) {
+                  if (const auto found = absent.find(names[*i]); found != absent.end()) {
+                    error.note(check_is_absent(found->first, found->second));
+                  } else {
+                    error.note(open(names[*i]));
+                  }
+                }
+              });
   return error.result();
 }
 

@@ -5,6 +5,7 @@
 #include "raster/sandboxed/operations.h"
 #include "raster/sandboxed/sandboxed_raster.h"
 #include "raster/sandboxed/served_files.h"
+#include "raster/tiles/resampled.h"
 #include "raster/tiles/tile_grid.h"
 #include "raster/tiles/tile_set.h"
 
@@ -47,6 +48,16 @@ std::string request_to_name(const StrangersSource& source, const TileHeaders* su
   write_optional(out, options.declared.cell_size_m);
   out.number(options.memory_bytes);
   out.fixed(options.patience);
+  out.number(options.tiles.size());
+  for (const std::string& tile : options.tiles) out.text(tile);
+  out.fixed(options.on_top);
+  out.number(options.onto ? 1 : 0);
+  if (const auto& grid = options.onto) {
+    out.text(grid->crs);
+    out.fixed(grid->cell_size);
+    out.fixed(grid->transform);
+    out.fixed(grid->shape);
+  }
   out.text(survey == nullptr ? "" : encode(*survey));
   return out.take();
 }
@@ -60,6 +71,12 @@ Result<Named> read_named(Reader& in) {
   options.declared = {std::string(in.text()), read_optional<double>(in)};
   options.memory_bytes = in.number();
   options.patience = in.fixed<std::chrono::milliseconds>();
+  options.tiles.resize(in.count());
+  for (std::string& tile : options.tiles) tile = in.text();
+  options.on_top = in.fixed<OnTop>();
+  if (in.number() == 1)
+    options.onto = {std::string(in.text()), in.fixed<double>(), in.fixed<Geotransform>(),
+                    in.fixed<Shape>()};
   fetch_files_from_node(options);
   if (const std::string_view survey = in.text(); !survey.empty()) {
     TRY_ASSIGN(named.survey, decode_tile_headers(survey));
@@ -82,12 +99,19 @@ SandboxTerms terms_for(const StrangersSource& source, const TileHeaders* survey)
 Result<StoredRaster> open_here(const StrangersSource& source,
                                const std::optional<TileHeaders>& survey) {
   TRY_ASSIGN(auto files, Snapshot::of(source.url, source.options));
-  if (survey && is_folder_url(source.url)) return open_stored_tiles(std::move(files), *survey);
+  if (survey && is_set_of_tiles(source.url, source.options))
+    return open_stored_tiles(std::move(files), *survey);
   if (survey) {
     files->pin_all(survey->files());
     files->adopt_warnings(survey->warnings);
   }
-  return open_stored_raster(files);
+  TRY_ASSIGN(StoredRaster raster, open_stored_raster(files));
+  if (!source.options.onto) return raster;
+  if (raster.top_down_only)
+    return fail(Problem::bad_input,
+                "The workers cannot resample a file that is one strip; add --upload.");
+  TRY_ASSIGN(auto upright, make_readable(std::move(raster), source.options));
+  return resampled(std::move(upright), *source.options.onto);
 }
 
 }  // namespace
@@ -102,7 +126,7 @@ Result<TileHeaders> survey_source(const StrangersSource& source, ShareOfFiles sh
     return malformed_reply(terms);
   }
   TRY_ASSIGN(const auto files, Snapshot::of(source.url, source.options));
-  if (!is_folder_url(source.url)) {
+  if (!is_set_of_tiles(source.url, source.options)) {
     TRY(open_stored_raster(files));
     return TileHeaders{.other_files = files->files(), .warnings = files->warnings()};
   }
@@ -119,8 +143,8 @@ Result<> check_survey(const StrangersSource& source, const TileHeaders& survey) 
     return {};
   }
   TRY_ASSIGN(const auto files, Snapshot::of(source.url, source.options));
-  TRY(check_listing(*files, survey.files()));
-  TRY(TileGrid::place(source.url, survey, source.options.declared));
+  if (source.options.tiles.empty()) TRY(check_listing(*files, survey.files()));
+  if (!source.options.onto) TRY(TileGrid::place(source.url, survey, source.options.declared));
   return {};
 }
 

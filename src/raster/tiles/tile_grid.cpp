@@ -7,6 +7,7 @@
 #include <boost/geometry/strategies/strategies.hpp>
 
 #include "base/some_of.h"
+#include "raster/advice.h"
 #include "raster/crs/georeference.h"
 #include "raster/crs/same_crs.h"
 #include "raster/layout.h"
@@ -16,6 +17,8 @@ namespace {
 
 namespace geometry = boost::geometry;
 using Box = geometry::model::box<geometry::model::point<int64_t, 2, geometry::cs::cartesian>>;
+
+constexpr const char* has_another_crs = "has another CRS";
 
 struct Tile {
   const TileFormat* format;
@@ -87,7 +90,7 @@ class Standard {
     const auto [same, is_new] = has_same_crs_.try_emplace(&format, false);
     if (is_new) same->second = is_same_crs(format.crs_wkt, ours.crs_wkt).value_or(false);
     if (same->second) return {};
-    return fail(Problem::bad_input, "has another CRS");
+    return fail(Error{Problem::bad_input, has_another_crs});
   }
 
   Tile tile_;
@@ -122,9 +125,21 @@ Result<Placement> place_all(const std::string& folder, const std::vector<Tile>& 
     if (other.misfits.size() < best.misfits.size()) best = std::move(other);
   }
   if (best.misfits.empty()) return best;
+  std::string advice = ".";
+  const std::string& crs = best.standard.format->crs_wkt;
+  if (!crs.empty() && std::ranges::any_of(best.misfits, [](const std::string& each) {
+        return each.ends_with(has_another_crs);
+      })) {
+    constexpr double metres_in_a_degree = 111'320;
+    const double size = std::abs(best.standard.header->transform[1]);
+    advice = fmt::format(
+        ", or resample all with: patchcensus import {} --to-crs EPSG:4326 --to-cell-size {:.2g} "
+        "--to resampled",
+        shell_word(folder), crs.starts_with("GEOG") ? size : size / metres_in_a_degree);
+  }
   return fail(Problem::bad_input,
-              "The tiles in {} are not all like {} and on its grid: {}; convert or remove those.",
-              folder, best.standard.header->file.name, some_of(best.misfits));
+              "The tiles in {} are not all like {} and on its grid: {}; convert or remove those{}",
+              folder, best.standard.header->file.name, some_of(best.misfits), advice);
 }
 
 }  // namespace
@@ -195,7 +210,6 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
                 folder, max_side_cells);
   }
   grid.index_ = TileIndex(rects);
-  TRY(grid.check_overlaps(folder));
   grid.chunk_ = chunk_for_tiles(tiles[largest].header->chunk, rects[largest].cols, rects);
 
   // The corner is taken from the outermost tiles, so that no rounding error adds up.
@@ -217,18 +231,32 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
   return grid;
 }
 
-Result<> TileGrid::check_overlaps(const std::string& folder) const {
-  for (size_t tile = 0; tile < tiles_.size(); ++tile) {
-    std::vector<std::string> others;
-    for (const size_t other : touching(tiles_[tile].rect)) {
-      if (other != tile) others.push_back(tiles_[other].file.name);
+Result<std::vector<TileHeaders>> split_by_grid(const TileHeaders& headers) {
+  TileHeaders common = headers;
+  common.by_format.clear();
+  common.other_files.clear();
+  std::map<std::string, TileHeaders> by_first_name;
+  for (auto [format, tiles] : headers.by_format) {
+    if (const std::string& type = headers.by_format.begin()->first.type; format.type != type) {
+      return fail(Problem::bad_input,
+                  "The tile {} has the type {}, and others have {}; convert it.",
+                  tiles.front().file.name, format.type, type);
     }
-    if (others.empty()) continue;
-    return fail(Problem::bad_input,
-                "In {}, the tile {} overlaps {}; remove one, or say which lies on top in a VRT.",
-                folder, tiles_[tile].file.name, some_of(others));
+    std::ranges::sort(tiles, {}, &TileHeader::file);
+    while (!tiles.empty()) {
+      const TileHeader first = tiles.front();
+      Standard standard({&format, &first});
+      auto& alike = (by_first_name[first.file.name] = common).by_format[format];
+      std::erase_if(tiles, [&](const TileHeader& tile) {
+        if (tile.file != first.file && !standard.place({&format, &tile})) return false;
+        alike.push_back(tile);
+        return true;
+      });
+    }
   }
-  return {};
+  std::vector<TileHeaders> sets;
+  for (auto& [name, set] : by_first_name) sets.push_back(std::move(set));
+  return sets;
 }
 
 }  // namespace patchcensus

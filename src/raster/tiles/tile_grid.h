@@ -1,7 +1,7 @@
 // Lays a folder's tiles on one grid, or names those that do not fit.
 //
 //     +---+---+ . . +---+     The map is the smallest rectangle round all the tiles.
-//     | a | b |     | c |     They may differ in size, but must not overlap.
+//     | a | b |     | c |     They may differ in size, and overlap.
 //     +---+-+-+-+ . +---+     The gaps between them are no-data.
 //     . . . | d | . . . .
 //     . . . +---+ . . . .
@@ -51,13 +51,14 @@ class TileGrid {
   }
 
  private:
-  [[nodiscard]] Result<> check_overlaps(const std::string& folder) const;
-
   MapInfo info_;
   bool is_transposed_ = false;
   Shape chunk_;
   std::vector<PlacedTile> tiles_;
   TileIndex index_{std::vector<Rect>()};
 };
+
+// The tiles in sets that each have one format and lie on one grid, by the name of their first tile.
+[[nodiscard]] Result<std::vector<TileHeaders>> split_by_grid(const TileHeaders& headers);
 
 }  // namespace patchcensus

@@ -41,9 +41,10 @@ TileFormat format_of(const BandReader& reader, const RasterOptions& options) {
 }
 
 Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile) {
-  if (is_side_file(tile.name)) return TileHeaders{.other_files = {tile}};
   const RasterOptions& options = folder.options();
-  const std::string name = folder.name() + tile.name;
+  if (options.tiles.empty() && (is_side_file(tile.name) || !is_tile(tile.name)))
+    return TileHeaders{.other_files = {tile}};
+  const std::string name = path_of_tile(folder.name(), tile.name, options);
   TRY_ASSIGN(const BandReader reader, BandReader::open(name, options));
   if (driver_of(reader.dataset()) != "GTiff") {
     return fail(Problem::bad_input, "The tile {} is not a GeoTIFF; convert or remove it.", name);
@@ -69,6 +70,20 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
                      .legend = read_legend(reader.band()),
                      .nodata = reader.no_data_rule(),
                      .warnings = {warnings.begin(), warnings.end()}};
+}
+
+// Tiles that were only named have no versions until they are opened, and their side files are
+// sought.
+void add_what_was_found(const Snapshot& folder, TileHeaders& headers) {
+  std::map<std::string, std::string> versions;
+  for (const auto& [name, version] : folder.files()) versions[name] = version;
+  for (auto& [format, tiles] : headers.by_format) {
+    for (TileHeader& tile : tiles) {
+      if (const auto found = versions.extract(tile.file.name)) tile.file.version = found.mapped();
+    }
+  }
+  for (const auto& [name, version] : versions) headers.other_files.push_back({name, version});
+  headers.add({.warnings = folder.warnings()});
 }
 
 void write_file(Writer& out, const FileVersion& file) {
@@ -118,7 +133,8 @@ std::vector<FileVersion> TileHeaders::files() const {
 
 Result<TileHeaders> read_tile_headers(Snapshot& folder, const Listing& listing,
                                       std::span<const FileVersion> files) {
-  folder.pin_all(listing.files);
+  const bool is_listed = folder.options().tiles.empty();
+  if (is_listed) folder.pin_all(listing.files);
   TileHeaders all;
   std::mutex mutex;
   FirstError error;
@@ -134,6 +150,7 @@ Result<TileHeaders> read_tile_headers(Snapshot& folder, const Listing& listing,
     }
   });
   TRY(error.result());
+  if (!is_listed) add_what_was_found(folder, all);
   if (!listing.skipped.empty()) {
     all.warnings.insert(fmt::format(
         "These files in the folder are not named as GeoTIFFs, and were skipped: {}. If one holds a "

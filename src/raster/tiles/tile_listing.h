@@ -15,7 +15,8 @@ namespace patchcensus {
 inline constexpr size_t max_tiles = 100'000;
 
 struct Listing {
-  std::vector<FileVersion> files;    // The tiles and their side files, sorted. Perhaps none.
+  std::vector<FileVersion>
+      files;  // The tiles, their side files and their zips, sorted. Perhaps none.
   std::vector<std::string> skipped;  // All others, sorted.
 };
 
@@ -23,6 +24,14 @@ struct Listing {
 
 // Whether it ends in a slash and is a place that can be listed, which a web site is not.
 [[nodiscard]] bool is_folder_url(std::string_view url);
+
+[[nodiscard]] inline bool is_set_of_tiles(std::string_view url, const RasterOptions& options) {
+  return !options.tiles.empty() || is_folder_url(url);
+}
+
+// What to open. The name of a tile in a zip archive is like "west.zip/a.tif".
+[[nodiscard]] std::string path_of_tile(const std::string& folder, const std::string& tile,
+                                       const RasterOptions& options = {});
 
 // All of its files, in one attempt. For an untrusted folder this does not need GDAL.
 [[nodiscard]] Result<std::vector<FileVersion>> list_files(const std::string& folder,

@@ -28,8 +28,12 @@ class TileReader {
   // It is called inside Snapshot::run, with an index into the places.
   using Open = std::function<Result<BandReader>(size_t index)>;
 
-  // `places` run from the lowest tile to the uppermost.
-  TileReader(Snapshot& files, std::vector<TilePlace> places, Open open, const ReadChecks& checks);
+  // The error for a cell in which that tile and a lower one have different classes.
+  using Conflict = std::function<Error(size_t index, const Rect& cell)>;
+
+  // `places` run from the lowest tile to the uppermost. Without `conflict`, they may differ.
+  TileReader(Snapshot& files, std::vector<TilePlace> places, Open open, const ReadChecks& checks,
+             Conflict conflict = {});
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const;
   [[nodiscard]] bool is_gap(const Rect& rect) const { return index_.touching(rect).empty(); }
@@ -52,6 +56,7 @@ class TileReader {
   TileIndex index_;
   Open open_;
   const ReadChecks& checks_;
+  Conflict conflict_;
   mutable std::mutex mutex_;
   mutable std::list<OpenTile> idle_;  // The latest first.
 };

@@ -9,7 +9,7 @@ namespace patchcensus {
 // `field` holds the names. `layer_name` may be empty if only one layer has geometries.
 [[nodiscard]] Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path,
                                            const std::string& field, const std::string& layer_name,
-                                           const ErrorTrap& trap);
+                                           const ErrorTrap& trap, bool takes_zones = true);
 
 [[nodiscard]] tl::unexpected<Error> unreadable_regions(const std::string& path,
                                                        const ErrorTrap& trap);

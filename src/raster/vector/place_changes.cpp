@@ -91,7 +91,7 @@ Result<CrsPair> way_onto(const MapInfo& map, const std::string& crs,
 std::optional<Plane> plane_shared_by(GivenChanges& given, const MapInfo& map) {
   std::optional<Plane> plane;
   for (const ShapeUse use : all_shape_uses) {
-    if (given.of(use).empty() || given.mask) continue;
+    if (given.of(use).empty() || !given.overlays.empty()) continue;
     plane = shared_plane(given.of(use).crs, map.crs_wkt);
     if (!plane || !are_surely_valid(given.of(use).areas)) return std::nullopt;
   }
@@ -190,8 +190,8 @@ Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map,
                                   .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
   TRY_ASSIGN(placed.at, place_points(std::move(given.at), map, shared)
                             .map_error(std::bind_front(about_shapes, ShapeUse::at)));
-  if (given.mask) {
-    TRY_ASSIGN(placed.mask, sample(*given.mask, map));
+  for (const MapInfo& other : given.overlays) {
+    TRY_ASSIGN(placed.overlays.emplace_back(), sample(other, map));
   }
   return placed;
 }
@@ -227,9 +227,9 @@ Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map,
   const uint64_t bytes = given.memory_bytes();
   const std::chrono::duration<double> seconds(least_seconds +
                                               seconds_per_byte * static_cast<double>(bytes));
-  const std::string all_crs =
-      fmt::format("{}\n{}\n{}\n{}\n{}", map.crs_wkt, given.at.crs, given.edits.crs,
-                  given.barriers.crs, given.mask ? given.mask->crs_wkt : "");
+  std::string all_crs =
+      fmt::format("{}\n{}\n{}\n{}", map.crs_wkt, given.at.crs, given.edits.crs, given.barriers.crs);
+  for (const MapInfo& other : given.overlays) all_crs += '\n' + other.crs_wkt;
   const SandboxTerms terms{.subject = "changes in " + sha256_of(all_crs),
                            .activity = "Placing the edits, barriers or mask on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",
@@ -240,18 +240,18 @@ Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map,
   write_map_info(out, map);
   for (const ShapeUse use : all_shape_uses) write_shapes(out, std::exchange(given.of(use), {}));
   out.fixed(given.barrier_width_m);
-  if (given.mask) write_map_info(out, *given.mask);
+  for (const MapInfo& other : given.overlays) write_map_info(out, other);
   TRY_ASSIGN(const std::string reply,
              call_sandbox(terms, out.take(), most_added_bytes + copies_in_reply * bytes));
   auto placed = decode_changes(reply);
-  if (!placed) return malformed_reply(terms);
+  if (!placed || placed->overlays.size() < given.overlays.size()) return malformed_reply(terms);
   return placed;
 }
 
 Result<std::string> answer_about_changes(Reader& in) {
   const MapInfo map = read_map_info(in);
   GivenChanges given{read_shapes(in), read_shapes(in), read_shapes(in), in.fixed<double>()};
-  if (!in.at_end()) given.mask = read_map_info(in);
+  while (in.ok() && !in.at_end()) given.overlays.push_back(read_map_info(in));
   if (!in.finished()) return fail(Problem::bad_input, "The shapes are malformed; check them.");
   TRY_ASSIGN(const PlacedChanges placed, place_here(std::move(given), map, reserve_in_node));
   return encode(placed);

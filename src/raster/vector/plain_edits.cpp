@@ -68,12 +68,12 @@ double distance(Vertex a, Vertex b, const Box& box) {
 class PlainEdits final : public CellSource {
  public:
   PlainEdits(std::shared_ptr<const CellSource> map, std::shared_ptr<const PlacedChanges> changes,
-             EditTerms terms, CrsPair to_mask)
+             EditTerms terms, std::vector<CrsPair> ways)
       : map_(std::move(map)),
         changes_(std::move(changes)),
         terms_(std::move(terms)),
-        to_mask_(std::move(to_mask)) {
-    if (terms_.mask) mask_.emplace(*terms_.mask);
+        ways_(std::move(ways)) {
+    for (const Overlay& each : terms_.overlays) overlays_.emplace_back(*each.cells);
   }
 
   [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
@@ -89,10 +89,16 @@ class PlainEdits final : public CellSource {
     for (int64_t row = rect.row; row < rect.end_row(); ++row) {
       for (int64_t col = rect.col; col < rect.end_col(); ++col) {
         Code code = own.code_at(col, row);
+        bool is_kept = true;
+        for (size_t i = 0; i < overlays_.size(); ++i) {
+          TRY_ASSIGN(const bool is_chosen, chooses(i, col, row));
+          const auto burns = terms_.overlays[i].burns;
+          if (!burns) is_kept = is_chosen;
+          if (burns && is_chosen && terms_.takes_edits) code = reclassed(terms_.applied, *burns);
+        }
         if (const auto pen = edits[codes.size()]; pen && terms_.takes_edits) {
           code = reclassed(terms_.applied, changes_->edits.pens[*pen].code);
         }
-        TRY_ASSIGN(const bool is_kept, mask_keeps(col, row));
         if (!is_kept) code = no_data;
         const bool is_barrier =
             barriers[codes.size()] && reclassed(terms_.to_come, code) != no_data;
@@ -160,19 +166,22 @@ class PlainEdits final : public CellSource {
     return distance(in_metres(a), in_metres(b), {{0, 0}, {size.first, size.second}}) <= reach_m;
   }
 
-  [[nodiscard]] Result<bool> mask_keeps(int64_t col, int64_t row) const {
-    if (!mask_) return true;
+  [[nodiscard]] Result<bool> chooses(size_t overlay, int64_t col, int64_t row) const {
+    const ChunkCache& other = overlays_[overlay];
+    const CrsPair& way = ways_[overlay];
     Vertex place{info().centre_of(col, row)[0], info().centre_of(col, row)[1]};
-    if (to_mask_.to_map) to_mask_.to_map({&place, 1});
+    if (way.to_map) way.to_map({&place, 1});
     for (const int turns : {0, 1, -1}) {
-      const auto [x, y] = transformed(inverse_of(mask_->info().transform),
-                                      place.x + turns * to_mask_.map.period, place.y);
+      const auto [x, y] = transformed(inverse_of(other.info().transform),
+                                      place.x + turns * way.map.period, place.y);
       if (!is_near_enough({x, y})) continue;
       const Rect cell{std::llrint(std::floor(x + sampling_nudge_cells)),
                       std::llrint(std::floor(y + sampling_nudge_cells)), 1, 1};
-      if (!mask_->info().rect().contains(cell)) continue;
-      TRY(mask_->read(cell, value_));
-      return reclassed(terms_.mask_rule, value_.code_at(cell.col, cell.row)) != no_data;
+      if (!other.info().rect().contains(cell)) continue;
+      TRY(other.read(cell, value_));
+      TRY(check_years(terms_.overlays[overlay], value_));
+      return reclassed(terms_.overlays[overlay].rule, value_.code_at(cell.col, cell.row)) !=
+             no_data;
     }
     return false;
   }
@@ -180,8 +189,8 @@ class PlainEdits final : public CellSource {
   std::shared_ptr<const CellSource> map_;
   std::shared_ptr<const PlacedChanges> changes_;
   EditTerms terms_;
-  CrsPair to_mask_;
-  std::optional<ChunkCache> mask_;
+  std::vector<CrsPair> ways_;
+  std::vector<ChunkCache> overlays_;
   mutable Cells value_;
 };
 
@@ -197,10 +206,12 @@ Result<std::shared_ptr<const CellSource>> plainly_edited(
     more->edits.areas.push_back(*terms.further.drawn);
     changes = more;
   }
-  TRY_ASSIGN(CrsPair to_mask,
-             way_between(map->info().crs_wkt, terms.mask ? terms.mask->info().crs_wkt : ""));
+  std::vector<CrsPair> ways;
+  for (const Overlay& each : terms.overlays) {
+    TRY_ASSIGN(ways.emplace_back(), way_between(map->info().crs_wkt, each.cells->info().crs_wkt));
+  }
   return std::make_shared<PlainEdits>(std::move(map), std::move(changes), std::move(terms),
-                                      std::move(to_mask));
+                                      std::move(ways));
 }
 
 }  // namespace patchcensus

@@ -6,7 +6,6 @@
 #include "raster/vector/feature.h"
 #include "raster/vector/open_layer.h"
 #include "raster/vector/region_geometry.h"
-#include "raster/vector/zones.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -58,11 +57,8 @@ Result<Shapes> read_layer(const std::string& path, const std::string& layer_name
     return shapes_from_geojson(geojson, use);
   }
   RegionFile file;
-  TRY_ASSIGN(OGRLayerH layer, open_layer(file, path, default_region_field, layer_name, trap));
-  if (std::string_view(GDAL(OGR_L_GetName)(layer)) == zones_layer) {
-    return fail(Problem::bad_input,
-                "{} is a raster, and the regions must be shapes; for a raster, see --mask.", path);
-  }
+  TRY_ASSIGN(OGRLayerH layer,
+             open_layer(file, path, default_region_field, layer_name, trap, /*takes_zones=*/false));
   OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);
   const int of_class = GDAL(OGR_FD_GetFieldIndex)(fields, class_field);
   const int of_width = GDAL(OGR_FD_GetFieldIndex)(fields, width_field);

@@ -1,8 +1,10 @@
 #include "raster/vrt/stac_pages.h"
 
+#include <filesystem>
 #include <set>
 
 #include "base/text.h"
+#include "net/url.h"
 #include "raster/files/gdal_http.h"
 #include "raster/files/locations.h"
 #include "raster/files/snapshot.h"
@@ -55,7 +57,35 @@ bool is_on_a_server(const std::string& page) {
   return page.starts_with("http://") || page.starts_with("https://");
 }
 
-// A server makes such a page on request, so it has neither ranges nor a version.
+Result<std::string> text_at_address(HttpRequest request, size_t most_bytes) {
+  std::string text;
+  const std::string name = request.url;
+  if (!is_on_a_server(name)) {
+    const File file = open_file(gdal_path_of(file_name_of(name, {})));
+    if (!file)
+      return fail(Problem::bad_input, "{} is missing or cannot be read; check that name.", name);
+    for (std::string piece(1 << 16, '\0'); !piece.empty() && text.size() < most_bytes;
+         text += piece)
+      piece.resize(GDAL(VSIFReadL)(piece.data(), 1, piece.size(), file.get()));
+    return text;
+  }
+  const auto fetch = [&]() -> Result<> {
+    text.clear();
+    request.on_body = [&](std::string_view piece) {
+      return text.append(piece).size() < most_bytes;
+    };
+    const auto response = call_through_gdal(request);
+    if (text.size() >= most_bytes) return {};
+    if (!response) return fail(response.error());
+    return response->status == 200 ? Result<>() : web_error(response->status);
+  };
+  const Result<> outcome = Snapshot::current()->patiently(fetch);
+  if (outcome) return text;
+  const bool may_pass = outcome.error().problem == Problem::unavailable;
+  return fail(explain(without_secrets(name), {may_pass ? Problem::unavailable : Problem::bad_input,
+                                              outcome.error().message}));
+}
+
 Result<Json> page_at(const Json& asked) {
   const std::string name = asked["href"];
   const std::string body = asked["body"].dump();
@@ -71,21 +101,9 @@ Result<Json> page_at(const Json& asked) {
     request.body = body;
     request.headers.emplace_back("Content-Type: application/json");
   }
-  std::string text;
-  const auto fetch = [&]() -> Result<> {
-    text.clear();
-    request.on_body = [&](std::string_view piece) { return text += piece, true; };
-    TRY_ASSIGN(const auto response, call_through_gdal(request));
-    return response.status == 200 ? Result<>() : web_error(response.status);
-  };
-  if (!is_on_a_server(name)) {
-    text = text_in(gdal_path_of(name));
-  } else if (const Result<> outcome = Snapshot::current()->patiently(fetch); !outcome) {
-    const bool may_pass = outcome.error().problem == Problem::unavailable;
-    return fail(explain(
-        name, {may_pass ? Problem::unavailable : Problem::bad_input, outcome.error().message}));
-  }
-  Json page = parse_items(text);
+  const auto text = text_at_address(std::move(request), SIZE_MAX);
+  if (!text && is_on_a_server(name)) return fail(text.error());
+  Json page = parse_items(text.value_or(""));
   if (has_items(page)) return page;
   return fail(Problem::bad_input,
               "The next page of STAC items, {}, is missing or damaged; mend it or the link to it.",
@@ -134,6 +152,27 @@ Json parse_items(std::string_view text) {
   return Json::parse(strict, nullptr, /*allow_exceptions=*/false, /*ignore_comments=*/true);
 }
 
+Result<std::string> fetch_document(const std::string& address, size_t most_bytes) {
+  return text_at_address({.url = address}, most_bytes);
+}
+
+std::string resolve_link(const std::string& link, const std::string& base) {
+  namespace fs = std::filesystem;
+  if (link.find("://") != link.npos || link.starts_with("/vsi")) return link;
+  const size_t scheme = base.find("://");
+  const std::string place = is_on_a_server(base) ? base.substr(0, base.find('?')) : base;
+  if (link.starts_with('?')) return place + link;
+  const size_t start =
+      scheme == base.npos ? 0 : std::min(place.find('/', scheme + 3), place.size());
+  std::error_code ignored;
+  const fs::path own =
+      scheme == base.npos ? fs::absolute(place, ignored) : fs::path("/") / place.substr(start);
+  const size_t query = std::min(link.find('?'), link.size());
+  return place.substr(0, start) +
+         (own.parent_path() / link.substr(0, query)).lexically_normal().string() +
+         link.substr(query);
+}
+
 Result<std::string> join_stac_pages(const std::string& path) {
   const std::string text = text_in(path);
   Json all = parse_items(text);
@@ -142,8 +181,14 @@ Result<std::string> join_stac_pages(const std::string& path) {
                 "{} is not valid JSON, so its link to further items cannot be followed; mend it.",
                 without_remote_prefix(path));
   }
+  if (!has_items(all) || next_link_of(all).is_null()) return "";
+  TRY(add_further_pages(all, path));
+  return all.dump();
+}
+
+Result<> add_further_pages(Json& all, const std::string& address) {
   Json next = has_items(all) ? next_link_of(all) : Json();
-  if (next.is_null()) return "";
+  if (next.is_null()) return {};
   all["links"] = Json::array();
   // A server may keep the place itself and repeat its link. So only a page that comes again for the
   // same request ends a circle.
@@ -153,7 +198,7 @@ Result<std::string> join_stac_pages(const std::string& path) {
       ids += (item.contains("id") ? item["id"] : item).dump() + ',';
     return std::pair(request.dump(), std::hash<std::string>()(ids));
   };
-  const Json own = whole_request_of({{"href", without_remote_prefix(path)}}, nullptr).value();
+  const Json own = whole_request_of({{"href", without_remote_prefix(address)}}, nullptr).value();
   std::set seen{key_of(own, all)};
   // Some servers link on for ever, with nothing new. But one that filters its items late may have
   // many empty pages in between. So such pages are the end only with a further sign of it.
@@ -171,10 +216,11 @@ Result<std::string> join_stac_pages(const std::string& path) {
                   "The server of the STAC items in {} still links to a next page after {} pages "
                   "with nothing new, so later items may be missing; save all the items in one "
                   "file, without a link to a next page.",
-                  without_remote_prefix(path), most_idle_pages);
+                  without_remote_prefix(address), most_idle_pages);
     }
     TRY_ASSIGN(request, whole_request_of(next, request));
     if (text_at_key(request, "href").empty()) break;
+    if (is_on_a_server(address)) request["href"] = resolve_link(request["href"], address);
     TRY_ASSIGN(Json page, page_at(request));
     const bool has_come_before = !seen.insert(key_of(request, page)).second;
     // A server's empty pages all look alike, so one that comes again shows no circle.
@@ -187,7 +233,7 @@ Result<std::string> join_stac_pages(const std::string& path) {
     last_items = std::move(page["features"]);
     for (const Json& item : last_items) all["features"].push_back(item);
   }
-  return all.dump();
+  return {};
 }
 
 }  // namespace patchcensus

@@ -9,8 +9,14 @@ export interface CensusRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Makes a layer for each of the years. Where this raster holds n > 0, the cell has that class from n years after the first on. */
+  loss_year?: string;
+  /** The years of the loss, such as 2000..2025. */
+  years?: string;
+  /** Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map. */
+  burn?: string | string[];
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -99,8 +105,10 @@ export interface ChangeRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map. */
+  burn?: string | string[];
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -169,8 +177,10 @@ export interface DensityRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map. */
+  burn?: string | string[];
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -221,8 +231,10 @@ export interface FocalRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map. */
+  burn?: string | string[];
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -265,8 +277,10 @@ export interface MorphologyRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map. */
+  burn?: string | string[];
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -305,8 +319,10 @@ export interface RankRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
-  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas, esri, glc_fcs30d, tmf. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Where another raster has these values, or else any data, the cell gets that class, as in alerts.tif:1..=40. On a cluster, it names an imported map. */
+  burn?: string | string[];
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -340,12 +356,12 @@ export interface RankRequest {
 }
 
 export const OPTIONS_OF: Record<keyof typeof CHOICES, string[]> = {
-  census: ["connectivity", "reclass", "group", "legend", "edits", "mask", "barriers", "barrier_width", "mmu", "mmu_fill", "window", "bbox", "regions", "region_field", "region", "invalid", "region_table", "radii", "grid", "grid_origin", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse", "patches", "polygons", "links", "patch_metrics", "min_area", "min_cells", "patch_classes", "geoparquet", "labels", "largest", "at"],
-  change: ["connectivity", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin", "no_reuse", "fates"],
-  density: ["forest", "side", "measure", "density", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"],
-  focal: ["metric", "of_class", "side", "radius", "stride", "focal", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "connectivity", "count_boundary", "contrast", "max_classes", "convention"],
-  morphology: ["forest", "edge_width", "morphology", "connectivity", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "tile", "no_reuse"],
-  rank: ["to_class", "regions", "region_field", "region", "invalid", "connectivity", "reclass", "group", "legend", "edits", "mask", "barriers", "barrier_width", "window", "bbox", "metrics", "count_boundary", "contrast", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse"],
+  census: ["connectivity", "reclass", "group", "legend", "loss_year", "years", "burn", "edits", "mask", "barriers", "barrier_width", "mmu", "mmu_fill", "window", "bbox", "regions", "region_field", "region", "invalid", "region_table", "radii", "grid", "grid_origin", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse", "patches", "polygons", "links", "patch_metrics", "min_area", "min_cells", "patch_classes", "geoparquet", "labels", "largest", "at"],
+  change: ["connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin", "no_reuse", "fates"],
+  density: ["forest", "side", "measure", "density", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"],
+  focal: ["metric", "of_class", "side", "radius", "stride", "focal", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "connectivity", "count_boundary", "contrast", "max_classes", "convention"],
+  morphology: ["forest", "edge_width", "morphology", "connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "tile", "no_reuse"],
+  rank: ["to_class", "regions", "region_field", "region", "invalid", "connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "barriers", "barrier_width", "window", "bbox", "metrics", "count_boundary", "contrast", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse"],
 };
 
 export const CHOICES = {"census": {"connectivity": [4, 8], "invalid": ["refuse", "skip"], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "invalid": ["refuse", "skip"]}, "density": {"measure": ["fad", "fac"], "invalid": ["refuse", "skip"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}, "rank": {"invalid": ["refuse", "skip"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;

@@ -1,7 +1,8 @@
 // Applies a job's reclass while a map is read, for maps whose values are not classes yet.
 #pragma once
 
-#include "cli/raster_options.h"
+#include "grid/reclass.h"
+#include "grid/source.h"
 
 namespace patchcensus {
 
@@ -15,8 +16,10 @@ namespace patchcensus {
 [[nodiscard]] std::shared_ptr<const CellSource> with_reclass_applied(
     std::shared_ptr<const CellSource> source, const Reclass& reclass);
 
-// The same for an import, which records the reclass and has another legend.
+// The same for an import, which records the reclass and has another legend. `is_applied` says
+// whether the source was read with it.
 [[nodiscard]] std::shared_ptr<const CellSource> reclassed_source(
-    std::shared_ptr<const CellSource> source, const Reclass& reclass, Legend legend);
+    std::shared_ptr<const CellSource> source, const Reclass& reclass, Legend legend,
+    bool is_applied);
 
 }  // namespace patchcensus

@@ -1,4 +1,4 @@
-#include "cli/reclassed_source.h"
+#include "analyses/import/reclassed_source.h"
 
 #include "packed/packed_map.h"
 
@@ -7,9 +7,10 @@ namespace {
 
 class ReclassedSource final : public CellSource {
  public:
-  ReclassedSource(std::shared_ptr<const CellSource> source, const Reclass& reclass, MapInfo info)
+  ReclassedSource(std::shared_ptr<const CellSource> source, const Reclass& reclass, MapInfo info,
+                  bool is_applied)
       : source_(std::move(source)),
-        reclass_(was_read_with(reclass, *source_) ? Reclass() : reclass),
+        reclass_(is_applied ? Reclass() : reclass),
         info_(std::move(info)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
@@ -61,12 +62,13 @@ Reclass after(Reclass first, const Reclass& second, std::span<const Code> classe
 
 std::shared_ptr<const CellSource> with_reclass_applied(std::shared_ptr<const CellSource> source,
                                                        const Reclass& reclass) {
-  MapInfo info = source->info();
-  return std::make_shared<ReclassedSource>(std::move(source), reclass, std::move(info));
+  return std::make_shared<ReclassedSource>(source, reclass, source->info(),
+                                           was_read_with(reclass, *source));
 }
 
 std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSource> source,
-                                                   const Reclass& reclass, Legend legend) {
+                                                   const Reclass& reclass, Legend legend,
+                                                   bool is_applied) {
   MapInfo info = source->info();
   info.legend = std::move(legend);
   const auto earlier = parse_reclass(info.recoding.rules);
@@ -79,7 +81,7 @@ std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSou
     if (reclassed(reclass, code) == no_data && !made.contains(code))
       info.recoding.left_out.push_back(code);
   }
-  return std::make_shared<ReclassedSource>(std::move(source), reclass, std::move(info));
+  return std::make_shared<ReclassedSource>(std::move(source), reclass, std::move(info), is_applied);
 }
 
 }  // namespace patchcensus
