@@ -143,11 +143,8 @@ def test_nodata_overrules_what_the_tiles_declare(cli, tiles):
 
 
 def test_tiles_that_overlap_by_one_cell_are_named(cli, tiles):
-    tile(299, 399, "extra.tif")
-    assert cli.census("tiles")["classes"]  # They agree there.
-    extra = gdal.Open("tiles/extra.tif", gdal.GA_Update)
-    extra.WriteArray(np.array([[33]]))
-    del extra
+    row, col = np.argwhere(CELLS[200:, 300:] != 255)[-1] + (200, 300)
+    tile(row, col, "extra.tif", np.array([[33]], np.uint8))
     assert "r200c300.tif overlaps extra.tif" in cli.refusal("run", "tiles")
 
 

@@ -8,6 +8,7 @@ import threading
 
 import pytest
 from api_checks import census, problem
+from osgeo import gdal
 
 SIZE = "9000x4500"
 
