@@ -180,3 +180,9 @@ def test_an_import_takes_classes_and_the_new_legends(place):
     place.add(save("esri.tif", squares([0, 1, 2, 11])), "esri", "--legend=esri", "--reclass=11=5")
     assert [(each["class"], each.get("name")) for each in place.census("esri")["classes"]][:2] == [(1, "Water"), (2, "Trees")]
     assert place.digest("esri") == place.digest_of_file("esri.tif", "--reclass=0=nodata,11=5")
+
+
+def test_a_reclass_does_not_hide_fill(place):
+    clip = save("clip.tif", np.pad(squares([10, 20, 30]), 30, constant_values=255))
+    assert "--fill 255" in place.refusal(clip, "clip", "--reclass=10=1,*=2")
+    assert "--fill 255" in place.refusal(clip, "clip", "--to-crs=EPSG:32632", "--to-cell-size=30")

@@ -4,6 +4,7 @@
 #include "analyses/even_shards.h"
 #include "analyses/import/description_limits.h"
 #include "analyses/import/import_job.h"
+#include "analyses/import/noted_source.h"
 #include "analyses/import/packed_upload.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
@@ -86,16 +87,23 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
   return is_upload ? source->uniform_code(rect).has_value() : source->is_gap(rect);
 }
 
-Result<PackList> decode_answer(std::string_view bytes) {
+struct Answer {
+  PackList packs;
+  std::set<Code> stored;  // The source's own classes, if a reclass hides them.
+};
+
+Result<Answer> decode_answer(std::string_view bytes) {
   Reader in(bytes);
-  PackList packs = read_pack_list(in);
-  if (in.finished()) return packs;
+  Answer answer{read_pack_list(in)};
+  while (in.ok() && !in.at_end()) answer.stored.insert(read_code(in));
+  if (in.finished()) return answer;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
 
-Product product_of(const PackList& packs) {
+Product product_of(const PackList& packs, const auto& stored) {
   Writer out;
   write(out, packs);
+  for (const Code code : stored) write_code(out, code);
   return {out.take()};
 }
 
@@ -147,26 +155,31 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
-    Product product = product_of(packs);
+    Product product =
+        product_of(packs, is_reclassed() ? as_read_->classes_met() : std::vector<Code>());
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    PackList all;
+    Answer all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(const PackList part, decode_answer(answer));
-      TRY(all.add(part));
+      TRY_ASSIGN(Answer part, decode_answer(answer));
+      TRY(all.packs.add(part.packs));
+      all.stored.merge(part.stored);
     }
-    return product_of(all);
+    return product_of(all.packs, all.stored);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(PackList all, decode_answer(answer));
+    TRY_ASSIGN(Answer whole, decode_answer(answer));
+    PackList& all = whole.packs;
+    const auto stored =
+        is_reclassed() ? std::vector(whole.stored.begin(), whole.stored.end()) : all.classes;
     TRY(source_->check_unchanged());
-    if (terms_ && all.classes.empty()) TRY(terms_->refuse_empty_map());
-    TRY(ask_about_fill(all.classes));
+    if (terms_ && stored.empty()) TRY(terms_->refuse_empty_map());
+    TRY(ask_about_fill(stored));
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
@@ -177,14 +190,16 @@ class Import final : public Workload {
   }
 
  private:
+  [[nodiscard]] bool is_reclassed() const { return as_read_ != source_; }
+
   // As `run` does: by the sample, and then with the classes that have been met.
   [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes) const {
     if (!terms_) return {};
-    TRY_ASSIGN(FillInquiry inquiry, FillInquiry::begin(source_));
-    TRY(inquiry.ask(*terms_, source_->info()));
+    TRY_ASSIGN(FillInquiry inquiry, FillInquiry::begin(as_read_));
+    TRY(inquiry.ask(*terms_, as_read_->info()));
     ValueTally met;
     for (const Code code : classes) met.add(code, 1);
-    return classes.empty() ? Result<>() : inquiry.ask(*terms_, source_->info(), met);
+    return classes.empty() ? Result<>() : inquiry.ask(*terms_, as_read_->info(), met);
   }
 
   [[nodiscard]] MapDestination destination() const {
@@ -238,6 +253,7 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
     if (!question)
       std::erase_if(job.reclass.of_legend, [](const auto& rule) { return rule.second == no_data; });
     TRY(check_unit_is_clear(job.reclass.ranges, scale_noted_in(source->info(), {})));
+    if (changes_classes(job)) source = std::make_shared<NotedSource>(source);
     TRY_ASSIGN(reclassed, with_classes_of(std::move(job), source, /*is_applied=*/false));
   }
   return std::make_shared<Import>(order, std::move(source), std::move(reclassed), std::move(store),
