@@ -184,7 +184,10 @@ class Import final : public Workload {
     for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
     }
-    TRY_ASSIGN(const Manifest manifest, write_manifest(source_->info(), all, destination()));
+    MapInfo info = source_->info();
+    if (!info.recoding.rules.empty() && is_reclassed())
+      info.recoding.source = {{stored.begin(), stored.end()}};
+    TRY_ASSIGN(const Manifest manifest, write_manifest(info, all, destination()));
     const Shape shape = manifest.info.shape;
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
   }
