@@ -55,7 +55,7 @@ def test_python_and_r_take_years(place, r_package):
     here = patchcensus if place.way == "folder" else patchcensus.Client()
     here.import_map("cover.tif", "py_*", loss_year="loss.tif=0", years=range(2000, 2004), burn="sea.tif:2=nodata")
     assert place.digest("py_2002") == place.digest_of_file("2002.tif")
-    here.import_map("loss.tif", "py_loss")
+    here.import_map("loss.tif", "py_loss", fill="none")
     layers = here.run("py_2000", loss_year="py_loss=0", years=range(2000, 2002))
     assert [each["layer"] for each in layers.document["layers"]] == YEARS[:2]
     start = '"py_2000"' if place.way == "folder" else 'cluster_map("py_2000")'
@@ -96,7 +96,7 @@ def test_burns_come_in_order_before_edits_and_the_mask(place):
 @pytest.mark.parametrize(("options", "words"), [
     ("--edits loss.tif", "--burn"),
     ("--burn loss.tif", "a class or nodata"),
-    ("--burn loss.tif=10", "zeros"),
+    ("--burn cover.tif=10", "zeros"),
     ("--loss-year loss.tif=0", "needs --years"),
     ("--loss-year loss.tif=0 --years 2003..2000", "2000..2025"),
     ("--loss-year calendar.tif=0 --years 2000..2003", "holds 200"),
