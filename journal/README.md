@@ -157,6 +157,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | Further questions | |
 |---|---|
 | [Regions](regions.md) | Polygons as landscapes of their own. |
+| [Maps as they are published](published-maps.md) | Catalogues become lists of tiles, and an exact warp costs half an import more. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [Trying to break fill, true metres and legends](breaking-the-maps.md) | Clouds that have the padding's value were counted as land. |
 | [The wrong answers that were left](last-wrong-answers.md) | More fill is asked about, and what stays a limit looks just like a sound map. |
