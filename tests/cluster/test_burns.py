@@ -62,7 +62,7 @@ def test_python_and_r_take_years(place, r_package):
     script = f"""library(patchcensus); cat(unique(census({start}, loss_year = "py_loss=0", years = 2000:2001)$layer))
                  update_map({start}, "r_*", loss_year = "py_loss=0", years = 2000:2001)"""
     assert subprocess.check_output(["Rscript", "-e", script], text=True) == "2000 2001"
-    assert place.digest("r_2001") == place.digest("py_2001")
+    assert place.digest("r_2001") == layers.document["layers"][1]["digest"] != place.digest("r_2000")
 
 
 @only("folder", "upload")
