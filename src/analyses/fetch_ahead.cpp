@@ -1,8 +1,9 @@
 #include "analyses/fetch_ahead.h"
 
-#include "base/store_wait.h"
 #include "census/pack_rims.h"
+#include "census/reuse.h"
 #include "net/side_by_side.h"
+#include "packed/task_blocks.h"
 
 namespace patchcensus {
 namespace {
@@ -12,21 +13,12 @@ constexpr uint64_t most_cells = 4 * pack_side * pack_side;
 constexpr size_t most_packs = 512;
 constexpr size_t most_places = 1024;
 
-// Cities take less. Packs of noise would fill the memory.
-constexpr uint64_t most_bytes_of_a_pack = 4 << 20;
-
-struct Missing {
-  std::shared_ptr<const PackedMap> map;
-  size_t pack = 0;
-  std::vector<Rect> parts;
-};
-
 bool may_fetch_ahead(const Store& store, const Order& order) {
   return order.form != OrderForm::job && store.puts_at_once() > 1 && store.is_remote();
 }
 
 void add_missing(const std::shared_ptr<const PackedMap>& map, std::span<const Rect> places,
-                 std::vector<Missing>& missing) {
+                 std::vector<WantedPack>& missing) {
   const PackGrid grid = map->manifest().grid();
   std::map<size_t, std::vector<Rect>> parts_of;
   for (const Rect& place : places) {
@@ -40,8 +32,7 @@ void add_missing(const std::shared_ptr<const PackedMap>& map, std::span<const Re
     const auto is_cached = [&, pack = pack](const Rect& part) {
       return map->has_cached(pack, map->file_for(pack, part));
     };
-    const bool is_small = map->manifest().packs[pack].size_bytes <= most_bytes_of_a_pack;
-    if (is_small && !map->has_cached(pack, PackFile::cells) &&
+    if (missing.size() < most_packs && !map->has_cached(pack, PackFile::cells) &&
         !std::ranges::all_of(parts, is_cached)) {
       missing.push_back({map, pack, std::move(parts)});
     }
@@ -79,19 +70,18 @@ std::vector<Rect> places_of(const Inputs& inputs, const Rect& leaf) {
 }
 
 void fetch_ahead(Workloads& workloads, const Order& order, std::span<const Rect> places) {
-  if (!may_fetch_ahead(workloads.store(), order) || !workloads.cache().files) return;
+  TaskBlocks* const blocks = TaskBlocks::of_this_thread();
+  if (blocks == nullptr || !may_fetch_ahead(workloads.store(), order) || !workloads.cache().files)
+    return;
   for (uint64_t cells = 0; const Rect& place : places) {
     if ((cells += place.cell_count()) > most_cells) return;
   }
-  std::vector<Missing> missing;
+  std::vector<WantedPack> missing;
   for (const std::string& folder : folders_of_pass(order)) {
     if (const auto map = workloads.find_map(folder)) add_missing(map, places, missing);
   }
-  if (missing.empty()) return;
-  const StoreWait wait;
-  read_side_by_side(std::min(missing.size(), most_packs), [&](size_t i) {
-    std::ignore = missing[i].map->fetch_parts(missing[i].pack, missing[i].parts);
-  });
+  blocks->fetch(workloads.store(), missing);
+  if (blocks->held_bytes() > 0) has_task_used_caches = true;  // It can do without them.
 }
 
 }  // namespace patchcensus

@@ -13,7 +13,8 @@ void open_maps_ahead(Workloads& workloads, const Order& order);
 // The rectangles of which a leaf reads the cells.
 [[nodiscard]] std::vector<Rect> places_of(const Inputs& inputs, const Rect& leaf);
 
-// Fetches what the cache lacks of those places, in each open map of the order.
+// Fetches what the cache lacks of those places, in each open map of the order, into this thread's
+// TaskBlocks.
 void fetch_ahead(Workloads& workloads, const Order& order, std::span<const Rect> places);
 
 }  // namespace patchcensus

@@ -17,6 +17,7 @@
 #include "census/region_rows.h"
 #include "census/reuse.h"
 #include "exec/within_memory.h"
+#include "packed/task_blocks.h"
 
 namespace patchcensus {
 
@@ -218,6 +219,7 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
     watch.cells_done = 0;
     watch.stored_bytes = 0;
     open_maps_ahead(*this, order);
+    TaskBlocks blocks(must_task_label_cells ? 0 : task_memory_bytes_ / 4);
     TRY_ASSIGN(const auto workload, open(order, plan, &leaf, /*is_leaf=*/true));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
     if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");

@@ -5,11 +5,9 @@
 #include "grid/transpose.h"
 #include "index/chips/pack_chips.h"
 #include "index/load.h"
-#include "net/side_by_side.h"
 #include "packed/build_index.h"
 #include "packed/chores.h"
 #include "store/promised.h"
-#include "store/store_reads.h"
 
 namespace patchcensus {
 namespace {
@@ -218,23 +216,6 @@ std::shared_ptr<DiskCache> cache_of_folder(const std::filesystem::path& folder) 
 BytesRead& bytes_read_by_thread() {
   thread_local BytesRead bytes_read;
   return bytes_read;
-}
-
-void read_side_by_side(size_t count, const std::function<void(size_t)>& read) {
-  std::vector<BytesRead> counts(count);
-  std::vector<StoreReads> store_reads(count);
-  side_by_side(count, [&](size_t i) {
-    std::swap(counts[i], bytes_read_by_thread());
-    std::swap(store_reads[i], store_reads_of_thread());
-    read(i);
-    std::swap(store_reads[i], store_reads_of_thread());
-    std::swap(counts[i], bytes_read_by_thread());
-  });
-  for (const StoreReads& each : store_reads) store_reads_of_thread() += each;
-  for (const BytesRead& each : counts) {
-    bytes_read_by_thread().from_store += each.from_store;
-    bytes_read_by_thread().cache_misses += each.cache_misses;
-  }
 }
 
 ReadAt counted_reader(const FileReader& file) {

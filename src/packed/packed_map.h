@@ -18,6 +18,7 @@ namespace patchcensus {
 
 class Chores;
 class Memo;
+class Pack;
 
 // When a census finds that a pack has no index.
 enum class MissingIndex {
@@ -127,12 +128,9 @@ class PackedMap final : public CellSource,
   // Whether the cache would keep that file, by a guess at its size. Requires: there is a cache.
   [[nodiscard]] bool would_keep(size_t pack, PackFile file) const;
 
-  // Reads what these rectangles need of a pack from the store, so that a task finds it on this
-  // machine. Requires: they lie within the pack.
-  [[nodiscard]] Result<> fetch_parts(size_t pack, std::span<const Rect> parts) const;
-
  private:
   class PackReader;
+  friend class TaskBlocks;
 
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
             Manifest manifest, MissingIndex missing_index);
@@ -143,6 +141,10 @@ class PackedMap final : public CellSource,
 
   [[nodiscard]] Result<> build_file(size_t pack, PackFile file) const;
   [[nodiscard]] Result<> fetch(size_t pack, PackFile file) const;
+
+  // The first says whether a file on this machine has the bytes now.
+  bool put_in_cache(size_t pack, bool with_interior, const Pack& checked) const;
+  void remember_table(size_t pack, bool with_interior, const Pack& checked) const;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<DiskCache> cache_;  // May be null.
@@ -171,9 +173,6 @@ struct BytesRead {
 
 // What this thread has read of any map so far.
 [[nodiscard]] BytesRead& bytes_read_by_thread();
-
-// As side_by_side (net/side_by_side.h), but all that is read counts as this thread's.
-void read_side_by_side(size_t count, const std::function<void(size_t)>& read);
 
 // A ReadAt for a file of the cache, which adds to that. Requires: `file` outlives it.
 [[nodiscard]] std::function<bool(uint64_t, std::span<char>)> counted_reader(const FileReader& file);

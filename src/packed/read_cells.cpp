@@ -2,23 +2,24 @@
 //
 //     1. the blocks that this thread has just read
 //     2. the process's memory, which holds the busiest blocks, decompressed
-//     3. the packs that this thread has just read
-//     4. that block alone from a file on this machine, if the memory has the pack's table
-//     5. the process's memory again, which holds the blocks that a query has fetched ahead
-//     6. the whole pack, from such a file or else from the store
+//     3. the blocks that this thread's task has fetched ahead (task_blocks.h)
+//     4. the packs that this thread has just read
+//     5. that block alone from a file on this machine, if the memory has the pack's table
+//     6. the process's memory again, which holds the blocks that any query has fetched ahead
+//     7. the whole pack, from such a file or else from the store
 //
 // A stored pack has no checksum for each block. Its *table* has. That is made whenever the whole
 // pack has been read and checked, and a bucket has it too (journal/cold-caches.md). Without a
-// memory, as in `run`, 2, 4 and 5 are left out.
+// memory, as in `run`, 2, 5 and 6 are left out.
 #include <algorithm>
 #include <list>
 
 #include "base/memo.h"
 #include "base/store_wait.h"
 #include "grid/transpose.h"
-#include "packed/chores.h"
 #include "packed/pack.h"
 #include "packed/packed_map.h"
+#include "packed/task_blocks.h"
 #include "store/promised.h"
 #include "store/store_reads.h"
 
@@ -37,30 +38,6 @@ constexpr uint32_t reads_before_a_block_is_hot = 2;
 // For a town, keeping its blocks cost 8% more than it saved, and filled the memory.
 constexpr uint64_t most_cells_of_a_hot_read = 2 * block_side * block_side;
 
-// Reading this much in vain is quicker than another request.
-constexpr uint32_t widest_gap_bytes = 96 << 10;
-
-// A whole pack costs about as much as a few reads of its blocks.
-constexpr uint32_t misses_before_a_pack_is_fetched = 2;
-
-// A block of an open map, or one of these two parts of a pack.
-struct BlockId {
-  static constexpr uint64_t whole_pack = UINT64_MAX;
-  static constexpr uint64_t border = UINT64_MAX - 1;
-
-  uint64_t map = 0;  // Its serial number.
-  uint64_t pack = 0;
-  uint64_t block = 0;
-
-  [[nodiscard]] BlockId part(bool with_interior) const {
-    return {map, pack, with_interior ? whole_pack : border};
-  }
-  [[nodiscard]] std::string_view key() const {
-    return {reinterpret_cast<const char*>(this), sizeof *this};
-  }
-  bool operator==(const BlockId&) const = default;
-};
-
 struct HeldPack {
   BlockId id;
   Rect rect;
@@ -71,7 +48,6 @@ struct HeldPack {
 // that it has read in each place of a pack. Blocks of noise would take 30 MB, so they share one
 // more place.
 constexpr size_t most_runs_kept = block_side * block_side / 3;
-constexpr size_t blocks_of_a_pack = (pack_side / block_side) * (pack_side / block_side);
 struct RecentBlock {
   BlockId id;
   std::string bytes;
@@ -81,15 +57,6 @@ struct RecentBlock {
 struct HotBlock {
   BlockRuns runs;
   uint64_t stored_bytes = 0;
-};
-
-struct FetchedBlock {
-  std::string bytes;
-};
-
-// Its bytes are empty if the disk had room for them.
-struct FetchedPack {
-  std::string bytes;
 };
 
 thread_local std::list<HeldPack> held_packs;  // The latest first.
@@ -127,7 +94,6 @@ class PackedMap::PackReader {
 
   Result<> read(const Rect& part, BlockDecoder& into);
   Result<> read_whole(Pack& into, bool may_share) const;
-  Result<bool> fetch_blocks(std::vector<size_t> blocks) const;
 
  private:
   [[nodiscard]] BlockId id_of(const Rect& block) const {
@@ -141,12 +107,10 @@ class PackedMap::PackReader {
   bool read_whole_file(Pack& into) const;
   Result<bool> fetch(Pack& into) const;
   void add_fetched(std::span<const Rect>& blocks, BlockDecoder& into);
-  [[nodiscard]] Result<PackTable> fetch_table() const;
-  void fetch_range(const PackTable& table, std::span<const size_t> blocks) const;
-  void fetch_later_if_busy() const;
 
   const PackedMap& map_;
   Memo* memory_;
+  const TaskBlocks* of_task_ = TaskBlocks::of_this_thread();  // May be null.
   Rect rect_;
   bool with_interior_;
   BlockId id_;
@@ -174,6 +138,7 @@ Result<> PackedMap::PackReader::read(const Rect& part, BlockDecoder& into) {
     if (map_.is_remote()) add_fetched(left, into);
   }
   if (!left.empty() && held == held_packs.end()) {
+    if (of_task_ != nullptr) TRY(of_task_->check_answered(id_));
     held = place_for_pack(rect_, with_interior_);
     held->id = {};
     TRY(read_whole(held->pack, /*may_share=*/true));
@@ -197,10 +162,14 @@ bool PackedMap::PackReader::add_if_in_memory(const Rect& block, BlockDecoder& in
     return true;
   }
   const auto hot = uses_hot_blocks_ ? memory_->find<HotBlock>(id.key()) : nullptr;
-  if (!hot) return false;
-  bytes_read_by_thread().from_cache += hot->stored_bytes;
-  is_sound_ &= into.add(hot->runs, block);
-  return true;
+  if (hot) {
+    bytes_read_by_thread().from_cache += hot->stored_bytes;
+    is_sound_ &= into.add(hot->runs, block);
+    return true;
+  }
+  const std::string* const fetched = of_task_ != nullptr ? of_task_->find(id) : nullptr;
+  if (fetched != nullptr) add(block, *fetched, into);
+  return fetched != nullptr;
 }
 
 // Requires: the bytes have been checked.
@@ -250,73 +219,6 @@ void PackedMap::PackReader::add_fetched(std::span<const Rect>& blocks, BlockDeco
   }
 }
 
-// Puts them in the memory. False if the whole pack should be read instead. A block that does not
-// arrive is left for the task to miss, which then reads the whole pack and meets any error.
-Result<bool> PackedMap::PackReader::fetch_blocks(std::vector<size_t> blocks) const {
-  if (memory_ == nullptr || map_.lacks_tables_ || !gets_a_table(entry_) ||
-      2 * blocks.size() > blocks_of_a_pack)
-    return false;
-  std::erase_if(blocks, [&](size_t block) {
-    const BlockId id{id_.map, id_.pack, block};
-    return memory_->find<FetchedBlock>(id.key()) != nullptr;
-  });
-  if (blocks.empty()) return true;
-  const auto found = memory_->get<PackTable>(id_.part(/*with_interior=*/true).key(),
-                                             [&] { return fetch_table(); });
-  if (!found && found.error().problem == Problem::unavailable) return fail(found.error());
-  if (!found) return false;
-
-  const PackTable& table = **found;
-  std::ranges::sort(blocks, {}, [&](size_t block) { return table[block].offset; });
-  std::vector<std::span<const size_t>> ranges;
-  for (auto first = blocks.begin(); first != blocks.end(); first += std::ssize(ranges.back())) {
-    const auto last = std::adjacent_find(first, blocks.end(), [&](size_t a, size_t b) {
-      return table[b].offset > table[a].offset + table[a].size_bytes + widest_gap_bytes;
-    });
-    ranges.emplace_back(first, last == blocks.end() ? last : last + 1);
-  }
-  read_side_by_side(ranges.size(), [&](size_t i) { fetch_range(table, ranges[i]); });
-  ++bytes_read_by_thread().cache_misses;
-  fetch_later_if_busy();
-  return true;
-}
-
-Result<PackTable> PackedMap::PackReader::fetch_table() const {
-  const auto bytes = map_.store_->get(map_.key_of(id_.pack) + table_ending);
-  if (!bytes && bytes.error().problem == Problem::not_found) map_.lacks_tables_ = true;
-  if (!bytes) return fail(bytes.error());
-  bytes_read_by_thread().from_store += bytes->size();
-  return decode_table(*bytes, rect_, entry_);
-}
-
-// Requires: the blocks are in the order of their offsets.
-void PackedMap::PackReader::fetch_range(const PackTable& table,
-                                        std::span<const size_t> blocks) const {
-  // What a read takes the processor. By its wait, these would push all else out of the memory.
-  constexpr Duration time_to_fetch(500);
-  const uint64_t begin = table[blocks.front()].offset;
-  const uint64_t size_bytes = table[blocks.back()].offset + table[blocks.back()].size_bytes - begin;
-  const auto range = map_.store_->get_range(map_.key_of(id_.pack), begin, size_bytes);
-  if (!range || range->size() != size_bytes) return;
-  bytes_read_by_thread().from_store += size_bytes;
-  for (const size_t block : blocks) {
-    const FetchedBlock fetched{range->substr(table[block].offset - begin, table[block].size_bytes)};
-    if (checksum(fetched.bytes) != table[block].checksum) continue;
-    memory_->put(BlockId{id_.map, id_.pack, block}.key(), fetched, time_to_fetch);
-  }
-}
-
-void PackedMap::PackReader::fetch_later_if_busy() const {
-  const std::string key = map_.key_of(id_.pack);
-  if (!map_.chores_ || memory_->count_asking(key) < misses_before_a_pack_is_fetched) return;
-  const auto work = [weak = map_.weak_from_this(), pack = id_.pack] {
-    const auto map = weak.lock();
-    if (map && map->would_keep(pack, PackFile::cells))
-      std::ignore = map->add_to_cache(pack, PackFile::cells);
-  };
-  map_.chores_->add({key, work}, Chores::fetch);
-}
-
 // Tries the files on this machine.
 bool PackedMap::PackReader::read_file(const std::function<bool(const FileReader&)>& use) const {
   const std::string key = map_.key_of(id_.pack);
@@ -358,11 +260,7 @@ Result<bool> PackedMap::PackReader::fetch(Pack& into) const {
                               ? into.open(rect_, entry_)
                               : fail(Problem::damaged, "has the wrong size");
   if (!opened) return damaged_object(key, opened.error().message, import_again);
-  if (!map_.is_remote() || !map_.cache_) return !map_.is_remote();
-  const std::string border = map_.key_of(id_.pack, PackFile::border);
-  if (!map_.cache_->put(with_interior_ ? key : border, into.bytes)) return false;
-  if (with_interior_) map_.cache_->remove(border);
-  return true;
+  return map_.put_in_cache(id_.pack, with_interior_, into);
 }
 
 // In a peak, every core wants the same packs at once. With `may_share`, one fetches for all, and
@@ -385,11 +283,23 @@ Result<> PackedMap::PackReader::read_whole(Pack& into, bool may_share) const {
     }
   }
   if (!is_read) TRY(fetch(into));
-  if (memory_ != nullptr) {
-    constexpr uint64_t bytes_checked_per_microsecond = 2'000;
-    memory_->put(id_.key(), into.table(), Duration(size_bytes_ / bytes_checked_per_microsecond));
-  }
+  map_.remember_table(id_.pack, with_interior_, into);
   return {};
+}
+
+bool PackedMap::put_in_cache(size_t pack, bool with_interior, const Pack& checked) const {
+  if (!is_remote() || !cache_) return !is_remote();
+  const std::string border = key_of(pack, PackFile::border);
+  if (!cache_->put(with_interior ? key_of(pack) : border, checked.bytes)) return false;
+  if (with_interior) cache_->remove(border);
+  return true;
+}
+
+void PackedMap::remember_table(size_t pack, bool with_interior, const Pack& checked) const {
+  if (memory_ == nullptr) return;
+  constexpr uint64_t bytes_checked_per_microsecond = 2'000;
+  memory_->put(BlockId{serial_, pack}.part(with_interior).key(), checked.table(),
+               Duration(checked.bytes.size() / bytes_checked_per_microsecond));
 }
 
 Result<> PackedMap::read(const Rect& rect, Cells& cells) const {
@@ -419,21 +329,6 @@ PackFile PackedMap::file_for(size_t pack, const Rect& rect) const {
 Result<> PackedMap::fetch(size_t pack, PackFile file) const {
   Pack fetched;
   return PackReader(*this, pack, file == PackFile::cells).read_whole(fetched, /*may_share=*/false);
-}
-
-Result<> PackedMap::fetch_parts(size_t pack, std::span<const Rect> parts) const {
-  std::set<size_t> blocks;
-  bool with_interior = false;
-  for (const Rect& part : parts) {
-    with_interior |= file_for(pack, part) == PackFile::cells;
-    for (const Rect& block : blocks_of(as_stored(part))) {
-      blocks.insert(number_of_block(stored_rect(pack), block));
-    }
-  }
-  const PackReader reader(*this, pack, with_interior);
-  TRY_ASSIGN(const bool is_fetched, reader.fetch_blocks({blocks.begin(), blocks.end()}));
-  Pack whole;
-  return is_fetched ? Result<>() : reader.read_whole(whole, /*may_share=*/true);
 }
 
 }  // namespace patchcensus
