@@ -2,7 +2,7 @@
 
 #include "census/pack_rims.h"
 #include "census/reuse.h"
-#include "net/side_by_side.h"
+#include "packed/round_of_reads.h"
 #include "packed/task_blocks.h"
 
 namespace patchcensus {
@@ -41,13 +41,32 @@ void add_missing(const std::shared_ptr<const PackedMap>& map, std::span<const Re
 
 }  // namespace
 
-void open_maps_ahead(Workloads& workloads, const Order& order) {
-  if (!may_fetch_ahead(workloads.store(), order)) return;
-  std::vector<std::string> closed = folders_of_pass(order);
-  std::erase_if(closed, [&](const std::string& folder) { return workloads.find_map(folder); });
-  // One goes first, since the others may then reuse what PROJ has said of it.
-  if (closed.empty() || !workloads.open_map(closed.front())) return;
-  side_by_side(closed.size(), [&](size_t i) { std::ignore = workloads.open_map(closed[i]); });
+std::vector<std::shared_ptr<const PackedMap>> open_maps_ahead(Workloads& workloads,
+                                                              const Order& order) {
+  std::vector<std::shared_ptr<const PackedMap>> maps;
+  if (!may_fetch_ahead(workloads.store(), order)) return maps;
+  std::vector<std::string> closed;
+  std::vector<StoreRange> manifests;
+  for (std::string& folder : folders_of_pass(order)) {
+    if (auto map = workloads.find_map(folder)) {
+      maps.push_back(std::move(map));
+    } else {
+      manifests.push_back({folder + manifest_name});
+      closed.push_back(std::move(folder));
+    }
+  }
+  if (closed.empty()) return maps;
+  // Tasks that open a single map share one read of its manifest.
+  if (closed.size() < 2) manifests.clear();
+  const RoundOfReads round(workloads.store(), manifests);
+  for (size_t i = 0; i < closed.size(); ++i) {
+    if (!manifests.empty() && !round[i]) continue;
+    auto map =
+        workloads.open_map_from(closed[i], manifests.empty() ? std::string_view() : *round[i]);
+    if (!map) break;  // The others might each wait as long for the same error.
+    maps.push_back(std::move(*map));
+  }
+  return maps;
 }
 
 std::vector<Rect> places_of(const Inputs& inputs, const Rect& leaf) {

@@ -8,7 +8,9 @@
 
 namespace patchcensus {
 
-void open_maps_ahead(Workloads& workloads, const Order& order);
+// They stay open while the caller holds them, even if the worker has no room to keep them.
+[[nodiscard]] std::vector<std::shared_ptr<const PackedMap>> open_maps_ahead(Workloads& workloads,
+                                                                            const Order& order);
 
 // The rectangles of which a leaf reads the cells.
 [[nodiscard]] std::vector<Rect> places_of(const Inputs& inputs, const Rect& leaf);

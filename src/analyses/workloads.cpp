@@ -192,8 +192,17 @@ void Workloads::keep_regions(const std::string& key, std::shared_ptr<const Regio
 }
 
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
+  return open_map_from(folder, {});
+}
+
+Result<std::shared_ptr<const PackedMap>> Workloads::open_map_from(const std::string& folder,
+                                                                  std::string_view manifest) {
   const auto open = [&]() -> Result<std::shared_ptr<const PackedMap>> {
-    TRY_ASSIGN(const std::shared_ptr map, open_imported_map(store_, folder, cache_.files));
+    std::optional<Manifest> already_read;
+    if (auto decoded = decode_manifest(manifest)) already_read = std::move(*decoded);
+    TRY_ASSIGN(const std::shared_ptr map,
+               open_imported_map(store_, folder, cache_.files, MissingIndex::use_cells,
+                                 std::move(already_read)));
     map->join_worker(cache_);
     const std::lock_guard lock(mutex_);
     if (auto earlier = open_maps_[folder].lock()) return earlier;
@@ -218,7 +227,7 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
     const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
     watch.stored_bytes = 0;
-    open_maps_ahead(*this, order);
+    const auto maps = open_maps_ahead(*this, order);
     TaskBlocks blocks(must_task_label_cells ? 0 : task_memory_bytes_ / 4);
     TRY_ASSIGN(const auto workload, open(order, plan, &leaf, /*is_leaf=*/true));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);

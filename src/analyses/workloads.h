@@ -42,6 +42,10 @@ class Workloads {
 
   [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
 
+  // The same with the bytes of its manifest, if they are not empty. Damaged ones are read again.
+  [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map_from(const std::string& folder,
+                                                                       std::string_view manifest);
+
   // Null unless it is open. It does not block.
   [[nodiscard]] std::shared_ptr<const PackedMap> find_map(const std::string& folder);
 

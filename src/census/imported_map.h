@@ -11,9 +11,10 @@ namespace patchcensus {
 // how a projection distorts the map.
 [[nodiscard]] inline Result<std::unique_ptr<PackedMap>> open_imported_map(
     std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
-    MissingIndex missing_index = MissingIndex::use_cells) {
+    MissingIndex missing_index = MissingIndex::use_cells,
+    std::optional<Manifest> already_read = {}) {
   return PackedMap::open(std::move(store), std::move(folder), std::move(cache), missing_index,
-                         period_by_proj, judge_stored_projection);
+                         period_by_proj, judge_stored_projection, std::move(already_read));
 }
 
 }  // namespace patchcensus

@@ -30,9 +30,10 @@ thread_local HeldChips held_chips;
 Result<std::unique_ptr<PackedMap>> PackedMap::open(
     std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache,
     MissingIndex missing_index, const AskForPeriod& ask,
-    const std::function<Result<>(MapInfo&)>& update_sizes) {
-  TRY_ASSIGN(Manifest manifest,
-             read_promised(*store, folder + manifest_name, import_again, decode_manifest));
+    const std::function<Result<>(MapInfo&)>& update_sizes, std::optional<Manifest> already_read) {
+  TRY_ASSIGN(Manifest manifest, already_read ? Result<Manifest>(std::move(*already_read))
+                                             : read_promised(*store, folder + manifest_name,
+                                                             import_again, decode_manifest));
   MapInfo info = manifest.info;
   TRY_ASSIGN(const bool is_transposed, update_way_round(info, ask));
   if (update_sizes) TRY(update_sizes(info));

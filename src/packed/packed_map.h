@@ -51,7 +51,8 @@ class PackedMap final : public CellSource,
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
       std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
       MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {},
-      const std::function<Result<>(MapInfo&)>& update_sizes = {});
+      const std::function<Result<>(MapInfo&)>& update_sizes = {},
+      std::optional<Manifest> already_read = {});
 
   // For a map that stays open on a worker. Requires: no other thread has it yet.
   void join_worker(const WorkerCache& cache) {
