@@ -35,6 +35,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
       etcdctl_program, nats_program, import_uploaded_geotiffs, basemap_url, basemap_attribution))
 #undef SETTING
+  visit("memory_cache_bytes", settings.memory_cache_bytes);
   visit("cors_origins", settings.cors_origins);
   visit("store_check_objects", settings.store_check_objects);
   visit("s3_sources", settings.s3_sources);

@@ -38,6 +38,7 @@ struct Settings : ControlSettings {
   uint32_t grain_side = 0;    // Tasks are cut on multiples of this many cells; 0 for whole packs.
   uint32_t worker_cores = 0;  // Zero for all that the process may use.
   uint64_t cache_bytes = uint64_t{64} << 30;
+  uint64_t memory_cache_bytes = 0;  // Zero for a third of what a worker's tasks may hold.
   // If all workers run on one machine, a folder that they share in place of caches of their own.
   // Each index is then built once, and not by each of a pool's four workers; the time saved was not
   // measured. Off because workers on different machines have no local folder in common. `cluster

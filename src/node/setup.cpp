@@ -127,8 +127,8 @@ Result<> carry_over_to_workers(const SetupRequest& request, const fs::path& file
   }
   // Only control nodes act on the other settings.
   const auto of_workers = [](Settings& all) {
-    return std::tie(all.pools, all.worker_cores, all.cache_bytes, all.shared_cache, all.memory,
-                    all.s3_sources);
+    return std::tie(all.pools, all.worker_cores, all.cache_bytes, all.memory_cache_bytes,
+                    all.shared_cache, all.memory, all.s3_sources);
   };
   of_workers(worker.settings) = of_workers(former.settings);
   return {};

@@ -126,7 +126,9 @@ Result<> run_worker_node(const Config& config) {
   const uint32_t cores = cores_of(config);
   set_up_heap(cores);
   limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
-  process_memo().set_budget(limit_of_all_tasks_bytes() / 3);
+  const uint64_t chosen_bytes = config.settings.memory_cache_bytes;
+  process_memo().set_budget(chosen_bytes == 0 ? limit_of_all_tasks_bytes() / 3
+                                              : std::min(chosen_bytes, limit_of_all_tasks_bytes()));
   TimeAccount::size_for_cores(static_cast<int>(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);
