@@ -1,10 +1,13 @@
 #include "analyses/fetch_ahead.h"
 
 #include <gtest/gtest.h>
-#include <condition_variable>
+#include <random>
+#include <thread>
 
+#include "analyses/whole_query.h"
 #include "packed/chores.h"
 #include "packed/pack.h"
+#include "packed/task_blocks.h"
 #include "packed/write_map.h"
 #include "store/memory_store.h"
 #include "support/scratch_folder.h"
@@ -15,19 +18,24 @@ namespace {
 
 constexpr int years = 10;
 
-// It gives out no cells until those of all years have been asked for.
-class GatheringStore final : public Store {
+// Notes each call that would be a round trip to a bucket, with the keys that it asks for.
+class RoundsStore final : public Store {
  public:
-  Result<std::string> get(const std::string& key) override {
-    if (!key.ends_with(".cells")) return objects_.get(key);
-    std::unique_lock lock(mutex_);
-    ++reads_of_cells;
-    asked_.notify_all();
-    EXPECT_TRUE(asked_.wait_until(lock, deadline_, [&] { return reads_of_cells >= years; }));
-    return objects_.get(key);
+  Result<std::string> get(const std::string& key) override { return get_range(key, 0, UINT64_MAX); }
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
+    return get_ranges(std::array{StoreRange{key, offset, size_bytes}}).front();
+  }
+  std::vector<Result<std::string>> get_ranges(std::span<const StoreRange> ranges) override {
+    if (!ranges.empty()) rounds.emplace_back(ranges.begin(), ranges.end());
+    auto outcomes = objects->get_ranges(ranges);
+    for (size_t i = 0; i < ranges.size(); ++i) {
+      if (is_throttled(ranges[i].key)) outcomes[i] = fail(Problem::unavailable, "Slow down.");
+    }
+    return outcomes;
   }
   Result<> put(const std::string& key, std::string_view bytes) override {
-    return objects_.put(key, bytes);
+    return objects->put(key, bytes);
   }
   Result<> remove(const std::string& /*key*/) override { return {}; }
   Result<std::vector<ObjectInfo>> list(const std::string& /*folder*/) override { return {}; }
@@ -36,18 +44,13 @@ class GatheringStore final : public Store {
   }
   [[nodiscard]] size_t puts_at_once() const override { return 8; }
 
-  int reads_of_cells = 0;
-
- private:
-  MemoryStore objects_;
-  std::mutex mutex_;
-  std::condition_variable asked_;
-  std::chrono::steady_clock::time_point deadline_ =
-      std::chrono::steady_clock::now() + std::chrono::minutes(2);
+  std::shared_ptr<Store> objects = std::make_shared<MemoryStore>();
+  std::vector<std::vector<StoreRange>> rounds;
+  std::function<bool(const std::string&)> is_throttled = [](const std::string&) { return false; };
 };
 
 TEST(FetchAhead, AFarmsYearsAreFetchedAtOnceAndOnlyOnce) {
-  const auto store = std::make_shared<GatheringStore>();
+  const auto store = std::make_shared<RoundsStore>();
   const auto source = open_synthetic({"typical", {pack_side + 100, 30}}).value();
   Order order{.form = OrderForm::whole_query};
   for (int year = 0; year < years; ++year) {
@@ -57,11 +60,14 @@ TEST(FetchAhead, AFarmsYearsAreFetchedAtOnceAndOnlyOnce) {
   const ScratchFolder folder;
   Workloads workloads(store, {std::make_shared<DiskCache>(folder.path(), 1 << 20)});
   const uint64_t earlier_misses = bytes_read_by_thread().cache_misses;
-  open_maps_ahead(workloads, order);
-  const std::array farm{Rect{5, 5, 10, 10}};
-  fetch_ahead(workloads, order, farm);
-  fetch_ahead(workloads, order, farm);
-  EXPECT_EQ(store->reads_of_cells, years);
+  const auto maps = open_maps_ahead(workloads, order);
+  store->rounds.clear();
+  for (int task = 0; task < 2; ++task) {
+    const TaskBlocks blocks(1 << 20);
+    fetch_ahead(workloads, order, std::array{Rect{5, 5, 10, 10}});
+  }
+  ASSERT_EQ(store->rounds.size(), 1);
+  EXPECT_EQ(store->rounds[0].size(), years);
   EXPECT_EQ(bytes_read_by_thread().cache_misses - earlier_misses, years);
 }
 
@@ -72,7 +78,8 @@ class ColdPack : public testing::Test {
   uint64_t fetch_and_check(const Rect& place) {
     const uint64_t before = bytes_read_by_thread().from_store;
     const auto map = workloads.open_map("map/").value();
-    EXPECT_TRUE(map->fetch_parts(0, std::array{place}));
+    TaskBlocks blocks(1 << 20);
+    blocks.fetch(*store, std::array{WantedPack{map, 0, {place}}});
     Cells found;
     Cells expected;
     EXPECT_TRUE(map->read(place, found) && source->read(place, expected));
@@ -118,6 +125,133 @@ TEST_F(ColdPack, ABlockThatIsNotWhereItsTableSaysIsNotBelieved) {
   places[17] = {places[18].offset, places[18].size_bytes, places[17].checksum};
   ASSERT_TRUE(store->put(table, encode_table(places, pack)));
   EXPECT_GT(fetch_and_check({256, 256, 256, 256}), pack.size_bytes);
+}
+
+// Three years of four packs each. One pack is large, and one too small to have a table.
+class ColdQuery : public testing::Test {
+ protected:
+  static constexpr size_t layers = 3;
+  static constexpr int64_t side = pack_side + 900;
+
+  ColdQuery() {
+    for (size_t layer = 0; layer < layers; ++layer) {
+      // Their cells differ, so that one year cannot pass for another.
+      const SynthSpec spec{"typical", {side, side}, layer + 1};
+      const std::string name = std::to_string(layer);
+      EXPECT_TRUE(write_packed_map(*open_synthetic(spec).value(),
+                                   {.store = *store, .folder = name + "/", .with_tables = true},
+                                   1));
+      order.map_folders.push_back(name + "/");
+      order.layers.push_back({name});
+    }
+  }
+
+  void start_worker(uint64_t memory_bytes, uint64_t disk_bytes) {
+    memory.set_budget(memory_bytes);
+    const auto disk =
+        std::make_shared<DiskCache>(folder.path() / std::to_string(++workers), disk_bytes);
+    worker.emplace(store, WorkerCache{disk, false, &memory});
+  }
+
+  // A new thread holds no blocks.
+  Result<std::vector<std::string>> ask(Workloads& workloads, const Rect& window, int depth = 0) {
+    Json request{{"window", {window.col, window.row, window.cols, window.rows}}};
+    if (depth > 0) request["edge_depth"] = depth;
+    order.request = request.dump();
+    store->rounds.clear();
+    Result<Product> product;
+    std::jthread([&] {
+      LeafWatch watch;
+      product = workloads.run_leaf(order, {}, {{0, 0, side, side}}, watch);
+    }).join();
+    TRY(product);
+    TRY_ASSIGN(const Outcome outcome, outcome_of_query(layers, product->bytes));
+    std::vector<std::string> documents;
+    for (const LayerResult& layer : outcome.layers) documents.push_back(layer.document);
+    return documents;
+  }
+
+  void expect_the_plain_answer(const Rect& window, int depth = 0) {
+    Workloads plain(store->objects, {});
+    const auto expected = ask(plain, window, depth);
+    const auto found = ask(worker.value(), window, depth);
+    ASSERT_TRUE(expected) << expected.error().message;
+    ASSERT_TRUE(found) << found.error().message;
+    EXPECT_NE(expected->front(), expected->back());
+    EXPECT_TRUE(*found == *expected) << to_string(window);
+  }
+
+  const Rect corner{pack_side - 300, pack_side - 300, 600, 600};
+  std::shared_ptr<RoundsStore> store = std::make_shared<RoundsStore>();
+  Order order{.kind = census_kind, .form = OrderForm::whole_query};
+  ScratchFolder folder;
+  Memo memory{0};
+  int workers = 0;
+  std::optional<Workloads> worker;
+};
+
+TEST_F(ColdQuery, TakesThreeRoundTripsThoughNoCacheHasRoom) {
+  start_worker(/*memory_bytes=*/0, /*disk_bytes=*/1);
+  expect_the_plain_answer(corner);
+  ASSERT_EQ(store->rounds.size(), 3);
+  EXPECT_EQ(store->rounds[0].size(), layers);
+  for (const StoreRange& each : store->rounds[1]) EXPECT_TRUE(each.key.ends_with(table_ending));
+  expect_the_plain_answer(corner);
+  EXPECT_EQ(store->rounds.size(), 2);
+}
+
+TEST_F(ColdQuery, FetchedBlocksGiveThePlainAnswer) {
+  std::mt19937 dice(1);
+  const auto below = [&](int64_t end) { return static_cast<int64_t>(dice() % end); };
+  for (const uint64_t memory_bytes : {0, 200'000, 64 << 20}) {
+    for (const uint64_t disk_bytes : {1, 64 << 20}) {
+      start_worker(memory_bytes, disk_bytes);
+      for (int turn = 0; turn < 6; ++turn) {
+        // The last covers over half of a pack, which is then read whole.
+        const int64_t size = turn == 5 ? 3500 : 100 + below(1500);
+        const int64_t reach = turn % 2 == 0 ? size : side - size;
+        const auto start = [&] { return side - size - below(reach); };
+        expect_the_plain_answer({start(), start(), size, size}, static_cast<int>(below(3)));
+        EXPECT_LE(store->rounds.size(), turn == 0 ? 3 : 2);
+      }
+    }
+  }
+}
+
+TEST_F(ColdQuery, AThrottledReadFailsTheTaskAndTheNextTryFetchesOnlyThat) {
+  for (const char* ending : {".table", ".cells"}) {
+    start_worker(/*memory_bytes=*/64 << 20, /*disk_bytes=*/64 << 20);
+    store->is_throttled = [&](const std::string& key) {
+      return key.starts_with("1/0-") && key.ends_with(ending);
+    };
+    const auto answer = ask(worker.value(), corner);
+    ASSERT_FALSE(answer);
+    EXPECT_EQ(answer.error().problem, Problem::unavailable);
+    EXPECT_EQ(store->rounds.size(), 3);
+    store->is_throttled = [](const std::string&) { return false; };
+    expect_the_plain_answer(corner);
+    ASSERT_FALSE(store->rounds.empty());
+    for (const StoreRange& each : store->rounds.back())
+      EXPECT_TRUE(each.key.starts_with("1/0-") && !each.is_whole()) << each.key;
+  }
+}
+
+TEST_F(ColdQuery, ADamagedManifestIsNamed) {
+  start_worker(/*memory_bytes=*/0, /*disk_bytes=*/1);
+  ASSERT_TRUE(store->put(std::string("1/") + manifest_name, "damaged"));
+  const auto answer = ask(worker.value(), corner);
+  ASSERT_FALSE(answer);
+  EXPECT_EQ(answer.error().problem, Problem::damaged);
+  EXPECT_NE(answer.error().message.find(std::string("1/") + manifest_name), std::string::npos);
+}
+
+TEST_F(ColdPack, ATaskHoldsNoMoreThanItsRoom) {
+  TaskBlocks blocks(20'000);
+  const Rect place{256, 256, 2000, 2000};
+  blocks.fetch(*store, std::array{WantedPack{workloads.open_map("map/").value(), 0, {place}}});
+  EXPECT_GT(blocks.held_bytes(), 0);
+  EXPECT_LE(blocks.held_bytes(), 20'000);
+  EXPECT_EQ(fetch_and_check(place), 0);
 }
 
 }  // namespace
