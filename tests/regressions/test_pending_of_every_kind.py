@@ -1,8 +1,12 @@
 """Every kind of job that the last release has acknowledged ends after an upgrade as a fresh one does."""
 
+import re
+
+import numpy as np
 import pytest
 
-from .test_across_releases import Releases, begin_import, digest_of, digest_of_file, land, tif
+from .small_maps import write_map
+from .test_across_releases import X0, Y0, Releases, begin_import, digest_of, digest_of_file, land, tif
 from .test_pending_as_fresh import result_of
 
 LONG_LEGEND = {str(code): f"{code} " + "a long name " * 9 for code in range(40)}
@@ -40,3 +44,13 @@ def test_pending_analyses_and_imports_go_on(releases, tmp_path):
     assert digest_of(cluster, "corrected") == digest_of_file(cluster, tif(tmp_path / "corrected.tif", cells))
     assert digest_of(cluster, "uploaded") == digest_of(cluster, "fetched") == digest_of(cluster, "a")
     assert [result_of(cluster, job) for job in jobs] == [result_of(cluster, cluster.submit(each)) for each in REQUESTS]
+
+
+def test_v806_a_correction_with_gaps_adds_no_class_before_the_control_nodes_are_restarted(releases, tmp_path):
+    cluster, cells = releases.cluster, land(1)
+    cells[np.random.default_rng(1).random(cells.shape) < 0.1] = 255
+    holed = write_map(tmp_path / "holed.tif", cells, (X0, 10, 0, Y0, 0, -10), "EPSG:3035", nodata=255)
+    cluster.run("import", holed, "--name", "holed")
+    cluster.program = releases.new
+    done = cluster.run("import", holed, "--from", "holed", "--name", "new", check=False)
+    assert re.search("tile.nodata", done.stderr) if done.returncode else digest_of(cluster, "new") == digest_of(cluster, "holed")
