@@ -13,7 +13,7 @@ The rule for fill misses 3.5% of the clips on maps that it had not seen, where t
 | V803 | A text grid with more values than its header says was counted, sheared or cut. | Refused. |
 | V804 | `NA` in an XYZ file, and a typographic minus in a text grid, became class 0. | Refused. |
 | V805 | STAC items that begin on one day but end in several years, or have dates in several, became one map. | Refused. |
-| V806 | The new client sent a reserved code for a tile's no-data, which a cluster of 0.4.0 stored as a class. | That cluster refuses the request. |
+| V806 | The new client sent a reserved code for a tile's no-data, which a cluster of 0.4.0 stored as a class. | That cluster refuses the request's `tile_nodata`. With `--tile-nodata keep` it takes it. |
 | V807 | A mosaic's missing tile is counted if its fill is a class too, as 0 is in a mask. | **Open.** Its edges are level, but so are those of many sound drawings, and a lower threshold was not tried. |
 | V808 | A Zarr array's attribute `_FillValue` was ignored. It also let the default fill value 0 take class 0 unasked. | Heeded. |
 
@@ -27,6 +27,7 @@ The rule for fill misses 3.5% of the clips on maps that it had not seen, where t
 | K104, and the dispatcher's transcripts | Stricter: jobs must end while pulls are still lost. No limit, seed or workload changed in the fault trials or the simulator. |
 | Objects, classes and units | Each changed case follows from a verdict below. The seeded comparison of import rules moved to `compare_classes_test.cpp`, with 3,000 seeds for 5,000 and an exact oracle for all of them. |
 | Fill | Drawn maps got `--fill none`, and islands in one's own codes now expect the question. No refusal of padding became a number. |
+| Burns, and repeats of slow reads | The first only add cases. The two tests of repeated reads now use listings, and have twins for the bucket's own client. |
 
 A pending job of 0.4.0 keeps the meaning that 0.4.0 documented. So a pending correction still erases cells with its tile's no-data.
 
