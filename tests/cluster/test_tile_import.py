@@ -29,7 +29,7 @@ def cluster(new_module_cluster, shared):
 @pytest.fixture(scope="module")
 def originals(cluster, shared):
     """44 tiles in strips, with a gap where the 45th would be."""
-    cluster.run("synth", shared / "whole.tif", "--size", SIZE)
+    cluster.run("synth", shared / "whole.tif", "--size", SIZE, "--preset", "typical")
     folder = shared / "originals"
     folder.mkdir()
     subprocess.run(["/usr/bin/python3", "/usr/bin/gdal_retile.py", "-q", "-ps", "1000", "1000", "-co",
