@@ -27,7 +27,8 @@ The rule for fill misses 3.5% of the clips on maps that it had not seen, where t
 | K104, and the dispatcher's transcripts | Stricter: jobs must end while pulls are still lost. No limit, seed or workload changed in the fault trials or the simulator. |
 | Objects, classes and units | Each changed case follows from a verdict below. The seeded comparison of import rules moved to `compare_classes_test.cpp`, with 3,000 seeds for 5,000 and an exact oracle for all of them. |
 | Fill | Drawn maps got `--fill none`, and islands in one's own codes now expect the question. No refusal of padding became a number. |
-| Burns, and repeats of slow reads | The first only add cases. The two tests of repeated reads now use listings, and have twins for the bucket's own client. |
+| Burns, and fetching ahead | They add cases. One round trip for all years is now counted, where it was awaited. |
+| Tiles that overlap (M5) | They are now counted where they agree. One differing cell among 450,000 is still refused, and `--on-top`, no-data and `--fill` give NumPy's counts. |
 
 A pending job of 0.4.0 keeps the meaning that 0.4.0 documented. So a pending correction still erases cells with its tile's no-data.
 
