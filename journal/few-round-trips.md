@@ -24,6 +24,15 @@ It asks for all its manifests, then all its tables, and then all its blocks and 
 
 The setting `memory_cache_bytes` came with this, since the benchmark could not make the caches as small as it should.
 
+## The count of round trips misled us
+
+We expected the slowest twentieth to fall to three round trips. With `bench/atlas.py alone --side 24576 --alone 49` on four crowded cores it stayed at 8.7 and 7.3, in two runs. So we printed the calls of the three slowest questions.
+
+- **The count is too high.** It takes any calls of which each began after the last had ended, even from different pieces, and also the lists and deletions of the control nodes. So the 9.4 of 0.4.0 is too high as well.
+- Two took 0.44 s, in five true rounds. The control node read one manifest and then the other eight, before the workers took their three rounds.
+- One took 0.90 s, because a table took 1.65 s. Nothing asked for it again until the whole task was hedged, after 0.69 s. The benchmark did not count that as waiting for a slow read, since the read ended after the answer.
+  **So the bucket's own tail matters more than [we had concluded](where-the-time-goes.md).** With 20 reads, one question in five meets a slow one.
+
 ## What is left
 
 The shard loader, wanted files, keepers and the disk cache's policy are as they were, and a pack is still fetched whole at its third miss. Their race against a cache that only reads through has not been run.
