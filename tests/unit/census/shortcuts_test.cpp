@@ -229,7 +229,7 @@ class Trial {
       given.edits.areas.push_back({std::to_string(i + 1), boxed(cell).front().polygons});
     }
     const std::string placed = encode(place_changes(given, map_->info()).value());
-    const std::string request = "{}" + tail_with({"", {{"", 0}}, {placed}});
+    const std::string request = "{}" + tail_with({{}, {{"", 0}}, {placed}});
     EXPECT_TRUE(store_->put(std::to_string(cells), seal(request_tag, request)));
     Order order;
     order.request = with_tail_left_in_store(request, std::to_string(cells));
