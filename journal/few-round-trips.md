@@ -24,11 +24,21 @@ It asks for all its manifests, then all its tables, and then all its blocks and 
 
 The setting `memory_cache_bytes` came with this, since the benchmark could not make the caches as small as it should.
 
+## Measured
+
+**The old and the new have not been timed in turns, so no gain in waits or bytes is claimed, for the whole or for any step.** A test shows only the rounds: three for a task with nothing cached, and two once its maps are open.
+
+The new code alone ran twice with `bench/atlas.py alone --side 24576 --alone 49 --seed 5` on WorldCover, with caches of a thirtieth, on four crowded cores.
+The median was 0.22 and 0.21 s, and the slowest 0.51 and 0.90 s, with 19 reads and 1.3 to 1.4 MB a question. The nine answers that were compared with `verify` were equal.
+
+To time it, run `bench/atlas.py mix alone --size full` on d991ac34 and on 48fe6d59. The script gives the second smaller caches, since only that has the new setting.
+For equal ones, add `--set memory_cache_bytes=0 --set task_memory_bytes=67108864` and the first one's `cache_bytes`.
+
 ## The count of round trips misled us
 
-We expected the slowest twentieth to fall to three round trips. With `bench/atlas.py alone --side 24576 --alone 49` on four crowded cores it stayed at 8.7 and 7.3, in two runs. So we printed the calls of the three slowest questions.
+We expected the slowest twentieth to fall to three round trips. In those two runs it stayed at 8.7 and 7.3. So we printed the calls of the three slowest questions.
 
-- **The count is too high.** It takes any calls of which each began after the last had ended, even from different pieces, and also the lists and deletions of the control nodes. So the 9.4 of 0.4.0 is too high as well.
+- **The count is too high.** It takes any calls of which each began after the last had ended, even from different pieces, and also the lists and deletions of the control nodes. So the 9.4 of 0.4.0 is probably too high as well.
 - Two took 0.44 s, in five true rounds. The control node read one manifest and then the other eight, before the workers took their three rounds.
 - One took 0.90 s, because a table took 1.65 s. Nothing asked for it again until the whole task was hedged, after 0.69 s. The benchmark did not count that as waiting for a slow read, since the read ended after the answer.
   **So the bucket's own tail matters more than [we had concluded](where-the-time-goes.md).** With 20 reads, one question in five meets a slow one.
