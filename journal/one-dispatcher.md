@@ -1,7 +1,7 @@
 # One dispatcher
 
 Jobs went through queues and queries did not. The queues cost a job of a burst 700 messages, and held a tiny job for 40 s after a NATS server had been frozen.
-This page has the faults that were mended first, and the design that replaces the queues.
+The stall and two faults of control nodes are mended. **The queues are still there:** their replacement is written and measured, but [has met no fault](#where-it-stands).
 
 ## Three faults
 
@@ -13,6 +13,8 @@ has gone with it. The queue still sees a subscriber, and each dead request swall
 | A new inbox for each connection | It is one line, and ended the stall. But after a partition each old request then swallows a task, which is the same stall with another cause. |
 | Ask whether the old connection lives, and subscribe only then | It needs subscriptions that come and go, in code that was about to be deleted. Not built. |
 | **Send an untaken task straight to a worker with a free core** | It does not care why the queue fails. A small job's task goes after 1 s, and any other after 3 s if some workers are idle. |
+
+On 200 replayed workers, a tiny job then took 1.1 s after a freeze, in one run.
 
 **A restarted control node reshuffled the caches.** It told each worker of the partners that it had heard so far, so workers took over shards that were not theirs. Six restarts cost 932 MB of fetches.
 It now tells a worker nothing for five seconds, if it has met one that another node had assigned. Without that condition, every new cluster would hear of its first map five seconds late.
@@ -41,3 +43,53 @@ A task costs itself, its answer and its heartbeats. A lone job is worth quick he
 their first heartbeat is due only after most have answered.
 
 A busy driver gives the whole of a plain census to one worker, which cuts and merges it exactly as the driver would have. The driver still concludes it.
+
+## What each step gains
+
+`bench/scale.py --size 400000x300000 --rest 0 rest lone burst queries`, with 800 replayed workers and a folder as the store, on 32 cores of an AMD EPYC. Each cell has three turns, and every large job's digest was that of a true worker.
+The first column dispatches as 0.4.0 does, with the fixes above. Costs are in ms for all three control nodes together, above rest.
+
+**The machine's host was busy,** and its cores waited for 200 to 620 s in each turn. So costs are about twice those of a quiet machine, and the waits show no winner. Trust the counts and the large ratios.
+We also measured rest too early, while etcd was still busy, so its figures are left out. In the first turn it took 31 to 37 ms for a job of a burst, in every design.
+
+| | Queues | No loops, and roots on workers | And push |
+|---|--:|--:|--:|
+| A habitat job among 250: the node | 111, 94, 101 | 36, 26, 27 | 32, 28, 29 |
+| The same: NATS | 82, 85, 90 | 106, 107, 85 | 47, 40, 39 |
+| The same: messages for each task | 6.7, 6.7, 6.6 | 7.0, 6.9, 7.2 | **2.5, 2.4, 2.4** |
+| The same: until the last, s | 5.3, 3.6, 5.3 | 4.1, 5.3, 3.2 | 4.9, 4.2, 3.4 |
+| With seven classes: the node | 202, 167, 178 | 40, 34, 38 | 35, 30, 30 |
+| The same: NATS | 100, 87, 86 | 111, 135, 128 | 50, 49, 44 |
+| The same: until the last, s | 7.5, 4.2, 5.8 | 4.7, 7.1, 5.2 | 5.9, 5.6, 4.6 |
+| A lone job: messages for each of 528 tasks | 5.3, 5.2, 5.2 | 5.1, 5.2, 5.1 | 3.2, 3.2, 3.1 |
+| The same: the median wait, s | 0.26, 0.21, 0.23 | 0.16, 0.23, 0.14 | 0.21, 0.22, 0.20 |
+| A query, on the main thread | 2.22, 1.36, 2.05 | 1.00, 0.92, 0.83 | 1.39, 1.07, 1.24 |
+| 32 true workers of one core, `bench/dispatch.py`: a lone job, s | 0.150, 0.086, 0.138 | | 0.154, 0.112, 0.103 |
+| The same: ten at once, s | 0.59, 0.30, 0.46 | | 0.53, 0.48, 0.41 |
+
+The middle column has two changes. Queries have no such roots, so their row shows the loops alone, and the main thread is too small a part of a job to explain the rows of the node.
+
+- **Roots on workers** take 70 to 85% off the node. But each answer now passes NATS to a worker, which costs that server more, so with the queues the sum falls by only about a third.
+- **Push** then more than halves NATS, and meets the target of three messages in a burst.
+- **The target of 30 ms is missed:** the node and NATS take 68 to 85 together, before etcd. No burst came near 1.6 s. We took no profile. Three nodes run only 96 jobs at once, and the client is one Python process; both are suspects.
+- Whether 32 workers stay within 5% is not shown, since the turns differ by a factor of two. Push did nothing for the cost of rest.
+
+## Where it stands
+
+Four patches apply in this order to 945a0017. The first three also merge into 9e284eae without a conflict, where they have not been built.
+
+| Patch | What it does | What it has passed |
+|---|---|---|
+| [1](rivals/dispatch-1-wait-for-workers.patch) | With `query_wait_for_workers_seconds`, a query waits for a first worker, and a gauge tells the autoscaler. It waits before admission, so that is not mistaken for an overload. Clients give a query 61 s, so the wait ends at 50. | Its own tests, of which one goes from no workers to 64 and back under load. The chart's tests were not run. |
+| [2](rivals/dispatch-2-no-loops.patch) | Workers are counted, and found by their pool. | See the next row. |
+| [3](rivals/dispatch-3-roots-on-workers.patch) | A busy driver gives a plain census to one worker. | With 1 and 2, once: `cluster_test`, 1,200 seeds of the simulator, a comparison with `verify` in which a root's worker dies, and the tests of monitoring and upgrades. No trial of `tests/faults`. |
+| [4](rivals/dispatch-4-push.patch) | It pushes every task, and deletes the queues and referrals: 329 lines in, and 2,109 out. | **Only the benchmarks above.** |
+
+The fourth still needs these, in this order:
+
+1. A merge with 9e284eae, which conflicts in five files of `src/cluster`. `Order::gives_way` is not honoured yet.
+2. The simulator, whose lanes the patch has changed, and every fault test. Watch the rule for a pool that lacks the store or hangs, and a job that kills its worker before a calm task's first heartbeat.
+3. The unit tests of `cluster` and `engine`, which no longer compile. Most scripts of `slot.txt`, `lead.txt` and `worker.txt` describe queues, and need successors as strict. So do `test_lost_pulls.py`, `test_s14` and the two files that the patch deletes.
+4. A test of a rest of 20 minutes on 1,000 workers, and the manual.
+
+Two ideas were not tried. NATS can tell a sender at once that nobody has an address, which would end the wait for a killed worker's first heartbeat. And once nothing is loaded ahead, pools and seats could give way to one rendezvous hash.
