@@ -85,7 +85,7 @@ Result<std::string> rules_in_table(std::string_view table) {
           Problem::bad_input,
           "The table {} makes '{}' of {}, which is no class; for names, give it to --group.", table,
           to, from);
-    rules.insert(from + '=' + to);
+    rules.insert(fmt::format("{}={}", from, to));
   }
   return fmt::to_string(fmt::join(rules, ","));
 }

@@ -105,7 +105,8 @@ Result<StoredRaster> resampled(std::vector<Zone> zones, const TargetGrid& grid) 
   return stored;
 }
 
-Result<StoredRaster> resampled(std::shared_ptr<const CellSource> map, const TargetGrid& grid) {
+Result<StoredRaster> resampled(const std::shared_ptr<const CellSource>& map,
+                               const TargetGrid& grid) {
   return resampled({{map->info(), {map->info().rect()}, [map] { return map; }}}, grid);
 }
 

@@ -26,7 +26,7 @@ struct Zone {
 // whether any has changed.
 [[nodiscard]] Result<StoredRaster> resampled(std::vector<Zone> zones, const TargetGrid& grid);
 
-[[nodiscard]] Result<StoredRaster> resampled(std::shared_ptr<const CellSource> map,
+[[nodiscard]] Result<StoredRaster> resampled(const std::shared_ptr<const CellSource>& map,
                                              const TargetGrid& grid);
 
 // Every result from such a map has this among its warnings.

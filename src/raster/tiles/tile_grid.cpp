@@ -236,7 +236,9 @@ Result<std::vector<TileHeaders>> split_by_grid(const TileHeaders& headers) {
   common.by_format.clear();
   common.other_files.clear();
   std::map<std::string, TileHeaders> by_first_name;
-  for (auto [format, tiles] : headers.by_format) {
+  for (const auto& entry : headers.by_format) {
+    const auto& format = entry.first;
+    auto tiles = entry.second;
     if (const std::string& type = headers.by_format.begin()->first.type; format.type != type) {
       return fail(Problem::bad_input,
                   "The tile {} has the type {}, and others have {}; convert it.",
