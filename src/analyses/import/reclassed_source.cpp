@@ -60,8 +60,8 @@ Reclass after(Reclass first, const Reclass& second, std::span<const Code> classe
 
 }  // namespace
 
-std::shared_ptr<const CellSource> with_reclass_applied(std::shared_ptr<const CellSource> source,
-                                                       const Reclass& reclass) {
+std::shared_ptr<const CellSource> with_reclass_applied(
+    const std::shared_ptr<const CellSource>& source, const Reclass& reclass) {
   return std::make_shared<ReclassedSource>(source, reclass, source->info(),
                                            was_read_with(reclass, *source));
 }

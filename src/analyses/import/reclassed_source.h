@@ -14,7 +14,7 @@ namespace patchcensus {
 // The map after a job's reclass. Its info stays, since the job's options name the codes before it.
 // Requires: it was opened with that reclass.
 [[nodiscard]] std::shared_ptr<const CellSource> with_reclass_applied(
-    std::shared_ptr<const CellSource> source, const Reclass& reclass);
+    const std::shared_ptr<const CellSource>& source, const Reclass& reclass);
 
 // The same for an import, which records the reclass and has another legend. `is_applied` says
 // whether the source was read with it.

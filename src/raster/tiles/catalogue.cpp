@@ -16,7 +16,7 @@ namespace {
 // Takes the tiles' whole names.
 Result<> find_folder(const std::string& source, ListedMap& map) {
   std::ranges::sort(map.tiles);
-  map.tiles.erase(std::ranges::unique(map.tiles).begin(), map.tiles.end());
+  map.tiles.erase(std::unique(map.tiles.begin(), map.tiles.end()), map.tiles.end());
   const std::string& first = map.tiles.front();
   const std::string common(first.begin(), std::ranges::mismatch(first, map.tiles.back()).in1);
   const size_t zip = is_in_archive(common) ? common.npos : in_lower_case(common).find(".zip/");
