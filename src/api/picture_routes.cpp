@@ -26,7 +26,7 @@ Json legends_for(const std::vector<Code>& classes) {
                   [&](const auto& each) { return std::ranges::count(classes, each.first) == 0; });
     legends.push_back({{"name", known.name},
                        {"title", known.title},
-                       {"fits", std::ranges::count(fitting, &known) > 0},
+                       {"fits", std::ranges::count(fitting, known.name, &KnownLegend::name) > 0},
                        {"no_data", known.no_data_codes},
                        {"classes", json_of(used)}});
   }
