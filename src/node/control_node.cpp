@@ -90,6 +90,32 @@ void report_health(const Config& config, const std::shared_ptr<ClusterStore>& st
   surroundings.store_silence = [store] { return store->silence(); };
 }
 
+void report_silent_nodes(const Config& config, Pulses& pulses, Surroundings& surroundings) {
+  surroundings.is_node_silent = [&](const std::string& name) {
+    return pulses.is_silent(std::ranges::find(config.control, name, &ControlAddress::name) -
+                            config.control.begin());
+  };
+}
+
+Result<> check_needs_of_servers(const Config& config) {
+  TRY(check_listening(config));
+  TRY(check_etcd_version(config.settings));
+  TRY(find_program(config.settings.nats_program));
+  return {};
+}
+
+void limit_memory(const Config& config, AsioLoop& loop) {
+  limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
+  trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
+  trim_heap_after_bursts(loop);
+}
+
+PeerSettings peer_settings(const Config& config, size_t node) {
+  return {.node = static_cast<uint32_t>(node),
+          .nodes = static_cast<uint32_t>(config.control.size()),
+          .secret = sha256_of("proof " + config.credentials.key)};
+}
+
 }  // namespace
 
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir,
@@ -97,9 +123,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   collect_earlier_children();
   use_sandboxes(most_idle_sandboxes, most_idle_sandboxes_of_one_user);
   TRY_ASSIGN(const size_t node, control_node_number(config));
-  TRY(check_listening(config));
-  TRY(check_etcd_version(config.settings));
-  TRY(find_program(config.settings.nats_program));
+  TRY(check_needs_of_servers(config));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();
   keep_heaps_small();
@@ -124,17 +148,13 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, {}, s3_sources_of(config), config.settings.memory.root_bytes());
-  limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
-  trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
-  trim_heap_after_bursts(loop);
+  limit_memory(config, loop);
   Runtime runtime{loop, *engine, workloads, lanes.address};
   runtime.is_store_away = [store] { return store->is_away(); };
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
   const auto timely_store = with_deadlines_if_folder(store);
-  const PeerSettings peers{.node = static_cast<uint32_t>(node),
-                           .nodes = static_cast<uint32_t>(config.control.size()),
-                           .secret = sha256_of("proof " + config.credentials.key)};
+  const PeerSettings peers = peer_settings(config, node);
   Prover prover({loop, *engine, driver, *store, *timely_store, servers, surroundings.random},
                 peers);
   runtime.newest_stamp = [&prover] { return prover.newest_stamp(); };
@@ -142,10 +162,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Pulses pulses(loop, *engine, prover, peers);
   engine->start(pulses);
 
-  surroundings.is_node_silent = [&](const std::string& name) {
-    return pulses.is_silent(std::ranges::find(config.control, name, &ControlAddress::name) -
-                            config.control.begin());
-  };
+  report_silent_nodes(config, pulses, surroundings);
   surroundings.proof = &prover;
   report_crashes(config, surroundings);
   report_health(config, store, servers, surroundings);

@@ -110,6 +110,25 @@ void set_up_heap(uint32_t cores) {
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
 }
 
+void limit_memory(const Config& config, uint32_t cores) {
+  set_up_heap(cores);
+  limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
+  const uint64_t chosen_bytes = config.settings.memory_cache_bytes;
+  process_memo().set_budget(chosen_bytes == 0 ? limit_of_all_tasks_bytes() / 3
+                                              : std::min(chosen_bytes, limit_of_all_tasks_bytes()));
+}
+
+void follow_store(AsioLoop& loop, Worker& worker, ClusterStore& store, bool is_ours) {
+  if (is_ours || !store.is_away()) {
+    return loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
+  }
+  // By then the control nodes know whether they have lost the folder too. Until then, the tasks
+  // that need it fail, and are tried elsewhere.
+  loop.after(750ms, [&] {
+    if (store.is_away()) worker.leave_but_for_queries();
+  });
+}
+
 }  // namespace
 
 Result<> run_worker_node(const Config& config) {
@@ -124,11 +143,7 @@ Result<> run_worker_node(const Config& config) {
                       config.settings.memory.task_bytes);
 
   const uint32_t cores = cores_of(config);
-  set_up_heap(cores);
-  limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
-  const uint64_t chosen_bytes = config.settings.memory_cache_bytes;
-  process_memo().set_budget(chosen_bytes == 0 ? limit_of_all_tasks_bytes() / 3
-                                              : std::min(chosen_bytes, limit_of_all_tasks_bytes()));
+  limit_memory(config, cores);
   TimeAccount::size_for_cores(static_cast<int>(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);
@@ -161,16 +176,7 @@ Result<> run_worker_node(const Config& config) {
   // The worker takes no work until the store has shown that it is this cluster's.
   worker.leave();
   engine->start(worker);
-  const auto on_change = [&](bool is_ours) {
-    if (is_ours || !store->is_away()) {
-      return loop.after({}, [&worker, is_ours] { is_ours ? worker.come_back() : worker.leave(); });
-    }
-    // By then the control nodes know whether they have lost the folder too. Until then, the tasks
-    // that need it fail, and are tried elsewhere.
-    loop.after(750ms, [&] {
-      if (store->is_away()) worker.leave_but_for_queries();
-    });
-  };
+  const auto on_change = [&](bool is_ours) { follow_store(loop, worker, *store, is_ours); };
   const std::jthread store_watch =
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
   const std::jthread tidying = keep_tidy(workloads);
