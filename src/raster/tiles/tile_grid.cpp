@@ -257,6 +257,7 @@ Result<std::vector<TileHeaders>> split_by_grid(const TileHeaders& headers) {
     }
   }
   std::vector<TileHeaders> sets;
+  sets.reserve(by_first_name.size());
   for (auto& [name, set] : by_first_name) sets.push_back(std::move(set));
   return sets;
 }
