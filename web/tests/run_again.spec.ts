@@ -48,6 +48,7 @@ const REQUESTS: Record<string, object> = {
   "points and radii": { regions: POINTS, region_field: "name", radii: ["500m", "3km"] },
   polygons: { regions: POLYGONS, region: ["B"], invalid: "skip", legend: "corine" },
   "changed cells": {
+    burn: ["hanover:24=23"],
     edits: "plot",
     mask: "hanover:..24",
     barriers: "plot",
@@ -128,7 +129,8 @@ test("the requests above leave no option out", () => {
   const file = new URL("../../qgis/patchcensus_qgis/declared.json", import.meta.url);
   const declared: { name: string }[] = JSON.parse(readFileSync(file, "utf8")).census;
   const used = new Set(Object.values(REQUESTS).flatMap((each) => Object.keys(each)));
-  used.add("region_table"); // The page does not offer to run such a job again.
+  // The page does not offer to run a job again that has a table of regions, or several layers.
+  for (const name of ["region_table", "loss_year", "years"]) used.add(name);
   expect(declared.map(({ name }) => name).filter((name) => !used.has(name))).toEqual([]);
 });
 

@@ -16,8 +16,9 @@ export function keyOfInputs(used?: Used): string {
 }
 
 /** As in the keys of `Inputs`. */
-function pathsIn({ mask, regions, edits, barriers }: CensusRequest): string[] {
-  return [regions, edits, barriers, mask && `map:${mask.split(":")[0]}`]
+function pathsIn({ mask, burn, regions, edits, barriers }: CensusRequest): string[] {
+  const maps = [mask || [], burn || []].flat().map((each) => `map:${each.split(/[:=]/)[0]}`);
+  return [regions, edits, barriers, ...maps]
     .filter((each): each is string => !!each && typeof each === "string" && !/^job:/.test(each))
     .map((name) => (name.startsWith("map:") ? name.replace("map:", "maps/") : `regions/${name}`));
 }

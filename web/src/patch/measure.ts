@@ -58,8 +58,8 @@ async function patchTable(
 }
 
 /** The page can repeat only some such changes, so the cluster must say whether a trace is right. */
-export function changesCells({ edits, barriers, mask, mmu }: CensusRequest): boolean {
-  return !!(edits || barriers || mask || mmu);
+export function changesCells({ burn, edits, barriers, mask, mmu }: CensusRequest): boolean {
+  return !!(burn || edits || barriers || mask || mmu);
 }
 
 export function isTraceOf(row: PatchRow, { cells, first }: Trace): boolean {

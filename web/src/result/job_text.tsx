@@ -33,6 +33,7 @@ export function requestWords({ kind, request, asRun, request_omits = [] }: Asked
           : "whole map",
     request.grid && `grid of ${request.grid}${typeof request.grid === "number" ? " cells" : ""}`,
     request.region_field && !isDrawn(request) && `regions by ${request.region_field}`,
+    request.burn && `burnt with ${[request.burn].flat().join(" and ")}`,
     request.edits && "edited",
     request.barriers && "with barriers",
     request.mask && `masked by ${request.mask}`,
