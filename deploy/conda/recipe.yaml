@@ -8,7 +8,7 @@ context:
 
 package:
   name: patchcensus
-  version: "0.4.0"
+  version: "0.4.1"
 
 source:
   path: ../..

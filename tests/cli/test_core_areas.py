@@ -76,6 +76,7 @@ def test_tables_and_the_largest_patches_show_cores(cli):
 @pytest.mark.parametrize("name", ["augusta_nlcd", "landscape"])
 def test_cores_match_landscapemetrics(cli, real_data, name, connectivity):
     job = real_data / f"{name}.tif", "--connectivity", connectivity, "--edge-depth", 1, "--tile", 50
+    job += ("--map-units",) * (name == "landscape")  # It has no CRS, and its coordinates could be degrees.
     found = metrics_of(cli.census(*job, "--patches", "patches.csv"))
     # Its dcore is our ncore, and its deviations divide by one less than the count.
     expected = {}
