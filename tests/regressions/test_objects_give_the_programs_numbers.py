@@ -92,7 +92,7 @@ def test_a_trend_does_not_join_two_classes_that_share_a_code():
             file.update_tags(1, CLASS_1=name, CLASS_2="town")
     years = patchcensus.run("survey_*.tif")
     assert years.trend("ca", of_class=2)[2].tolist() == [50, 50]
-    with pytest.raises(patchcensus.BadInput, match="'bog' in one layer and 'forest' in another"):
+    with pytest.raises(patchcensus.BadInput, match="'bog' in one and 'forest' in the other"):
         years.trend("ca")
 
 
