@@ -30,7 +30,7 @@ Result<std::shared_ptr<const CellSource>> open_to_import(const RasterArgument& r
   if (raster.onto && (source->imported() != nullptr ||
                       std::ranges::count(source->info().warnings, note_on_resampling) == 0)) {
     TRY_ASSIGN(source, with_classes_of(std::move(job), std::move(source), is_applied));
-    TRY_ASSIGN(StoredRaster moved, resampled(std::move(source), *raster.onto));
+    TRY_ASSIGN(StoredRaster moved, resampled(source, *raster.onto));
     return std::move(moved.cells);
   }
   return with_classes_of(std::move(job), std::move(source), is_applied);
