@@ -6,7 +6,7 @@ The continent's census is the opposite: its workers compute, for 8 to 10 times t
 
 All figures are for the sources of 66371d16, on one otherwise idle machine of 32 cores (AMD EPYC, 2.45 GHz). Every node was its own
 process, and no network lay between them. **That is not the full size**, which has 800 workers for the continent and 2 TB for the atlas.
-The mix ran three times, and everything else once.
+The mix ran three times, and everything else once. [A cold place in three round trips](few-round-trips.md) times the atlas again, in turns with the newer reads.
 
 ## The atlas
 
@@ -47,7 +47,9 @@ A circle of 50 km is 58 MB in one round of reads, and 0.35 core-seconds on 24 co
 They waited for the bucket. The control nodes took 2 cores, and the bucket 0.9. An open loop has no phases that end, so the table of waits stands in for them.
 
 **Why the last were last.** Alone, a question had a read open for 96% of its wait or more. The quicker half took 2.7 round trips, and the slowest 5% took 9.4.
-Only one of those 15 waited for a read of over a second. So the tail is made of **chains of ordinary reads**, and not of the bucket's own tail, which we had expected.
+Only one of those 15 waited for a read of over a second. So we took the tail for **chains of ordinary reads**, and not for the bucket's own tail, which we had expected.
+**That count of round trips is inflated**: it joins calls of different pieces, and the control nodes' own. The count of slow reads misses those that end after the answer.
+[A cold place in three round trips](few-round-trips.md) explains both.
 Under load an untouched place fetched 7 MB in place of 1.2, and an untouched plot 3.9 MB in place of 0.2. Touched ground had nearly the same p99 as untouched,
 so the slow ones seem to stand behind other questions' reads. We did not trace that queue. The load was even over the workers.
 
