@@ -64,8 +64,8 @@ test("W707: a circle reaches the pointer in every direction", async ({ page, clu
   const file = `${cluster.dir}/degrees.tif`;
   const place = ["-a_srs", "EPSG:4326", "-a_ullr", "9.5", "52.5", "10.5", "51.5"];
   execFileSync("gdal_translate", ["-q", ...place, writeMap(cluster, "flat", stripes(1, 2)), file]);
-  cluster.run("import", file, "--name=degrees");
-  await cluster.signIn(page, "maps/degrees?view=0,0,100,100");
+  cluster.run("import", file, "--name=at-52-north");
+  await cluster.signIn(page, "maps/at-52-north?view=0,0,100,100");
   await shownResult(page);
   const { width, height } = (await page.getByRole("application").boundingBox())!;
   const degrees = 100 / Math.min(width, height);
