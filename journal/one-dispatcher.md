@@ -93,3 +93,10 @@ The fourth still needs these, in this order:
 4. A test of a rest of 20 minutes on 1,000 workers, and the manual.
 
 Two ideas were not tried. NATS can tell a sender at once that nobody has an address, which would end the wait for a killed worker's first heartbeat. And once nothing is loaded ahead, pools and seats could give way to one rendezvous hash.
+
+## Jobs that began too soon
+
+The roll call also let a job begin 10 ms after a node first heard a worker, in place of at the next tick. After a clean restart of its driver, a long import then often
+showed no progress for 25 s or more, although its worker computed. The whole suite caught that once. With five clusters for each change turned off in turn, none failed
+without the early start or without the roll call, and one or two failed without each of three other changes. So only queries now begin early.
+Why such a job shows no progress was not traced.
