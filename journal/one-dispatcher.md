@@ -94,9 +94,17 @@ The fourth still needs these, in this order:
 
 Two ideas were not tried. NATS can tell a sender at once that nobody has an address, which would end the wait for a killed worker's first heartbeat. And once nothing is loaded ahead, pools and seats could give way to one rendezvous hash.
 
-## Jobs that began too soon
+## A job that shows no progress after its driver restarts
 
-The roll call also let a job begin 10 ms after a node first heard a worker, in place of at the next tick. After a clean restart of its driver, a long import then often
-showed no progress for 25 s or more, although its worker computed. The whole suite caught that once. With five clusters for each change turned off in turn, none failed
-without the early start or without the roll call, and one or two failed without each of three other changes. So only queries now begin early.
-Why such a job shows no progress was not traced.
+`test_clean_restarts_of_its_driver_are_not_held_against_a_job` failed in one of two runs of the end-to-end tests: after a clean restart of its driver, a long import showed
+no progress for 60 s. It is not mended, and its cause is not known. These are copies of that test, run side by side:
+
+| Limit, and load | 0.4.0 | This code | With jobs begun only at the next tick |
+|---|--:|--:|--:|
+| 25 s, 14 at once beside the suite | | 25 of 28 failed | |
+| 18 s, 16 at once | 2 of 8 failed | 7 of 8 failed | |
+| 25 s, 16 at once beside the simulator | | | 11 of 16 failed |
+| The test's own 60 s, 27 at once | 0 of 9 failed | 0 of 9 failed | 0 of 9 failed |
+
+The 25 failures all came after the fourth restart. In the second row, the workers that were still there computed. One guess is that the worker goes on with a leaf of an earlier attempt.
+Another was that the roll call lets a job begin too soon, but the third row does not bear that out, so that change was undone.

@@ -317,11 +317,7 @@ void Driver::assign_pools_soon() {
   if (std::exchange(is_assignment_due_, true)) return;
   runtime_.loop.after(timing::assign_new_workers_after, [this] {
     assign_pools();
-    // Jobs wait for the next tick. One that began this soon on a new lane could show no progress.
-    const auto lane = best_lane();
-    for (const auto& [id, drive] : std::map(jobs_)) {
-      if (lane && drive->order.form != OrderForm::job && drive->attempts == 0) place(drive, *lane);
-    }
+    place_jobs();
   });
 }
 
