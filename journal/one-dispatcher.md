@@ -97,7 +97,7 @@ Two ideas were not tried. NATS can tell a sender at once that nobody has an addr
 ## A job that shows no progress after its driver restarts
 
 `test_clean_restarts_of_its_driver_are_not_held_against_a_job` failed in one of two runs of the end-to-end tests: after a clean restart of its driver, a long import showed
-no progress for 60 s. It is not mended, and its cause is not known. These are copies of that test, run side by side:
+no progress for 60 s. At first its cause was not known. These are copies of that test, run side by side:
 
 | Limit, and load | 0.4.0 | This code | With jobs begun only at the next tick |
 |---|--:|--:|--:|
@@ -108,3 +108,9 @@ no progress for 60 s. It is not mended, and its cause is not known. These are co
 
 The 25 failures all came after the fourth restart. In the second row, the workers that were still there computed. One guess is that the worker goes on with a leaf of an earlier attempt.
 Another was that the roll call lets a job begin too soon, but the third row does not bear that out, so that change was undone.
+
+A log of each task that the worker took then showed the cause. A restarted driver may hear the roll call on another node's lane before its own is up, and put the job's 64 tasks in that node's queue.
+When it dies, they outlive it. The worker ran each for 9 s, until it presumed their lead dead, and then took the next: up to ten minutes in all. The roll call had only made that lane likelier.
+
+Waiting for the node's own lane would hide this case, but a driver must use another lane whenever its own is down. So a worker now remembers a lead that fell silent, and starts its further tasks only once it says that it wants them.
+With a limit of 25 s, 9 of 9 copies failed before, and none of 8 afterwards: their progress came back after 7.9 to 8.9 s.

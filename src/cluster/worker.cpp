@@ -168,13 +168,18 @@ void Worker::note_busy_users() const {
   }
 }
 
-// A lead that does not say whether it still wants a task is presumed dead.
+// A lead that does not say whether it still wants a task is presumed dead. It is remembered, since
+// it may have left more tasks in a queue, and each would hold a core for as long again.
 void Worker::drop_tasks_of_dead_leads() {
+  constexpr size_t most_silent_leads = 1024;
+  if (silent_leads_.size() > most_silent_leads) silent_leads_.clear();
   const Instant now = runtime_.loop.now();
   release_if([&](const Held& held) {
     const Duration timeout =
         timing::lead_timeout(held.may_start) + timing::slack_for(runtime_.engine.lag(held.lane));
-    return now - held.confirmed > timeout;
+    if (now - held.confirmed <= timeout) return false;
+    silent_leads_.insert(held.task.reply_to);
+    return true;
   });
 }
 

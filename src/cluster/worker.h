@@ -236,6 +236,7 @@ class Worker final : public EngineListener {
   Instant without_tasks_since_;  // Or since it could first have got one.
   std::atomic<Instant> has_tasks_until_{Instant::min()};
   std::map<Queue, Instant> paused_until_;
+  std::set<std::string> silent_leads_;  // By address, until they decide on a task again.
 };
 
 }  // namespace patchcensus

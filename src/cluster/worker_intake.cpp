@@ -12,6 +12,7 @@ void Worker::on_decision(const Decision& decision) {
   const auto is_meant = [&](const Held& held) {
     return held.is_for(decision.lead_address, decision.ticket);
   };
+  silent_leads_.erase(decision.lead_address);
   if (!decision.is_wanted) return release_if(is_meant);
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
     held->confirmed = runtime_.loop.now();
@@ -123,8 +124,9 @@ void Worker::take(Lane lane, Queue queue, Task task) {
   }
   settings_.expect_stamp(task.order.stamp, /*is_newest=*/false);
   // A copy waits until its lead says that it is still wanted. So does a task without its body,
-  // which would otherwise hold a place here for long if its lead is dead.
-  const bool may_start = !task.is_copy && !task.lacks_body;
+  // or of a lead that fell silent, which would otherwise hold a place here for long.
+  const bool may_start =
+      !task.is_copy && !task.lacks_body && !silent_leads_.contains(task.reply_to);
   held_.push_back({lane, queue, std::move(task), runtime_.loop.now(), may_start});
   send_heartbeat(held_.back());
   carry_on();
