@@ -68,7 +68,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The cluster | |
 |---|---|
-| [The index job](index-job.md) | Where stored indexes lie, and how they are built, withdrawn and collected. A patch that awaits its first builder. |
+| [The index job](index-job.md) | Where stored indexes lie, and how they are built, withdrawn and collected. |
 | [A query is a read](queries.md) | One request with no record, whole or in parts, and several maps as layers. |
 | [A query's path through a control node](query-path.md) | A probe of the ledger beside the work, one offloaded step, and text that is copied once. |
 | [Remembered answers](remembered-answers.md) | Layers keyed by their whole order, for each account, and pieces that queries share. |

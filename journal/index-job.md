@@ -2,27 +2,7 @@
 
 **Problem:** every worker built its own indexes, again after each loss, and the store held none.
 **Choice:** a durable job writes each index to a folder of its own, and the map's record lists the winners.
-**Result:** the job is written and tested, but is **not in the product**, since there is no builder for it to run. It is [a patch](rivals/index-job.patch) against ce679a00.
-
-## Where it stands
-
-The product has only the types that a builder and a reader need: `store/derived.h`, `analyses/index_builders.h`, `Order::derived`, `Order::gives_way`, `Effort::bad_derived` and `Inputs::derived`.
-Nothing fills them or sends them to a worker yet, and the list of builders is empty.
-
-The patch adds the rest, in about 900 lines of `src/`: the records, the job, the withdrawal and rebuilding of faulty indexes, the collector's rule, the allowance, `patchcensus index`, `POST /v1/indexes`, the calls in Python and R, and their manual.
-Apply it with `git apply --3way` together with the first builder, which is one line in `index_builders()`. The job runs a builder of the kind `tables` for each map, and one of the kind `history` for each series.
-
-[A second patch](rivals/index-job-stand-in.patch) is only for testing the first. Its builder writes a few bytes, and its reader only looks at the head. With it, these ran:
-
-| Tests | Outcome |
-|---|---|
-| `IndexesTest`, 11 cases on a real etcd. They need no stand-in. | 20 runs passed. |
-| `tests/cluster/test_stored_indexes.py` and the guide's examples, 16 cases. They kill a control node and all workers, damage and delete indexes, and restore an older ledger. | 2 runs passed. |
-| The cluster's tests of queries and monitoring, and `R CMD check` | 1 run passed. |
-| On an earlier commit, without the changes to the messages: all of `control_test`, and 149 cases of maps, jobs, rights, the API's description, `store check`, the trash, full stores and rest | 1 run passed. |
-
-The whole suite, the fault campaign and the simulator have not run with it, no index has been in a bucket, and nothing was timed.
-Since the stand-in answers nothing, those tests do not yet show that a real index gives right answers.
+**Result:** the job runs a builder of the kind `tables` for each map, and one of the kind `history` for each series.
 
 ## Where an index lies, and who knows of it
 

@@ -238,6 +238,24 @@ class Client:
         flags |= flags_of_import({"reclass": reclass, **more})
         import_corrections(flags, tiles, edits, nodata, fill, progress, self._environment())
 
+    def index(
+        self,
+        name: str | Sequence[str],
+        *,
+        reclass: Mapping[Any, int | None] | str | None = None,
+        group: Mapping[str, Any] | None = None,
+        wait: bool = True,
+        progress: bool | None = None,
+    ) -> Job:
+        """Builds the stored indexes that these maps lack. `reclass` or `group` declares a legend."""
+        request = request_of({"reclass": reclass, "group": group})
+        request["raster"] = name if isinstance(name, str) else list(name)
+        status = self._connection.ask("POST", "/v1/indexes", json=request, headers=new_key()).json()
+        job = Job(self._connection, status["id"])
+        if wait:
+            job.wait_for_import(progress)
+        return job
+
     def delete_map(self, name: str) -> None:
         """Moves it to the trash, from which `patchcensus trash restore` brings it back."""
         change_name(self._connection, "DELETE", "maps", name)
@@ -359,7 +377,7 @@ class Job:
         return _type_of(document, status["kind"])(document, self, self._regions or stored)
 
     def wait_for_import(self, progress: bool | None = None) -> None:
-        """An import has no result. One that fails on a bad file is `BadInput`."""
+        """An import or an index job has no result. One that fails on a bad file is `BadInput`."""
         status = self._wait(None, progress)
         if status["state"] == "failed" and status["cause"] == "bad_input":
             raise BadInput(status["reason"])

@@ -73,9 +73,7 @@ cancel_job <- function(cluster, job) {
   try(ask(cluster, path, body = "{}", retry_seconds = 0), silent = TRUE)
 }
 
-run_on_cluster <- function(map, options, polygons, files, overwrite) {
-  cluster <- map$cluster
-  job <- submit_job(map, options, polygons)
+wait_until_done <- function(cluster, job) {
   path <- paste0("/v1/jobs/", job$id)
   withCallingHandlers(
     while (job$state == "pending") {
@@ -86,6 +84,21 @@ run_on_cluster <- function(map, options, polygons, files, overwrite) {
     interrupt = function(...) cancel_job(cluster, job)
   )
   if (job$state == "failed") refuse(job$reason)
+  job
+}
+
+index_maps <- function(x, reclass = NULL, group = NULL, wait = TRUE) {
+  map <- on_one_cluster(x)
+  body <- body_of_job(as.list(map$name), list(reclass = reclass, group = group), NULL)
+  job <- ask(map$cluster, "/v1/indexes", body = body, key = new_key())
+  if (wait) wait_until_done(map$cluster, job)
+  invisible(job$id)
+}
+
+run_on_cluster <- function(map, options, polygons, files, overwrite) {
+  cluster <- map$cluster
+  job <- wait_until_done(cluster, submit_job(map, options, polygons))
+  path <- paste0("/v1/jobs/", job$id)
   result <- ask(cluster, paste0(path, "/result"), retry_seconds = outage_seconds)
   for (name in names(files)) {
     output <- paste0(path, "/outputs/", name)

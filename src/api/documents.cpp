@@ -85,6 +85,9 @@ Json entry_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const MapRecord& map = stored.record;
   const Warmth warmth = runner.warmth_of(map.folder);
   const bool has_one_size = map.cell.known && !map.is_cylindrical && !map.distortion.spoils().areas;
+  Json indexes = Json::array();
+  for (const ListedIndex& index : map.indexing.listed)
+    indexes.push_back({{"kind", index.kind}, {"bytes", index.size_bytes}});
   return {{"name", map.name},
           {"version", map.version},
           {"revision", shown_revision(&stored)},
@@ -94,12 +97,15 @@ Json entry_of(const Stored<MapRecord>& stored, const Runner& runner) {
           {"bytes", map.size_bytes},
           {"warm", warmth.share},
           {"copies", warmth.copies},
+          {"indexes", indexes},
           {"imported", rfc3339(map.imported_ms)}};
 }
 
 Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const std::string& legend = stored.record.legend;
   Json document = entry_of(stored, runner);
+  for (const std::string& declared : stored.record.indexing.legends)
+    document["declared_legends"].push_back(Json::parse(declared, nullptr, false));
   document["legend"] = legend.empty() ? Json() : Json::parse(legend, nullptr, false);
   if (legend.empty() || document["legend"].is_discarded()) return document;
   for (const auto& [code, to] : rules_of_legend(document["legend"]))

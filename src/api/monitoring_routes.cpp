@@ -40,6 +40,7 @@ class Exposition {
 
 std::string label_of(JobKind kind) {
   if (kind == JobKind::import) return R"(kind="import")";
+  if (kind == JobKind::index) return R"(kind="index")";
   return kind == JobKind::census ? R"(kind="census")" : R"(kind="small_census")";
 }
 
@@ -70,7 +71,7 @@ void add_queue(const Control& control, Exposition& out) {
   int64_t oldest_census_ms = now_ms;
   for (const auto& [id, job] : context.live().pending) {
     running += control.scheduler.is_running(job.record) ? 1 : 0;
-    if (job.record.kind == JobKind::import) continue;
+    if (job.record.kind == JobKind::import || job.record.kind == JobKind::index) continue;
     oldest_census_ms = std::min(oldest_census_ms, job.record.submitted_ms);
   }
   out.single("jobs_queued", context.live().pending.size() - running,
@@ -102,6 +103,8 @@ void add_jobs(const Meters& meters, Exposition& out) {
   out.single("submissions_refused_total", meters.refused_for_now, "Those with 429 or 503.");
   out.single("requests_shed_total", meters.requests_shed, "Requests refused for a long wait.");
   out.single("takeovers_total", meters.takeovers, "Jobs taken from a silent control node.");
+  out.single("faulty_indexes_total", meters.faulty_indexes,
+             "Stored indexes that this node withdrew as missing or damaged.");
   out.family("jobs_ended_total", "counter", "Jobs that this node ended.");
   for (const auto& [kind, ends] : meters.kinds) {
     out.sample(label_of(kind) + R"(,outcome="done")", ends.done);

@@ -42,6 +42,7 @@ std::span<const ApiRoute> api_routes() {
       as_a_question(
           {"POST", "/v1/unlike-classes", ask_unlike_classes, Access::token, Body::unread}),
       {"POST", "/v1/maps", submit_import, Access::submission, Body::json},
+      {"POST", "/v1/indexes", submit_index, Access::submission, Body::json},
       for_all_roles({"GET", "/v1/maps", list_maps}),
       for_all_roles({"GET", "/v1/maps/{name}", get_map}),
       {"DELETE", "/v1/maps/{name}", remove_map},

@@ -49,6 +49,7 @@ struct ApiRoute {
 // submit_routes.cpp
 void submit_census(const Call& call);
 void submit_import(const Call& call);
+void submit_index(const Call& call);
 
 // query_routes.cpp
 void ask_query(const Call& call);

@@ -1,4 +1,4 @@
-// The two ways to make a job: a census, and an import.
+// The ways to make a job: a census, an import, and the building of indexes.
 #include "api/documents.h"
 #include "api/job_body.h"
 #include "api/routes.h"
@@ -45,12 +45,14 @@ Result<TryOfCall> parse_try(std::string_view header) {
               "A Patchcensus-Try is an id and the number of the try, such as 7f3a/1.");
 }
 
-void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) {
+void submit(const Call& call, JobKind kind, const JobPolygons& polygons = {}) {
+  const bool is_census = kind == JobKind::census;
   const SharedGeoJson& geojson = polygons.geojson;
   const auto key = call.idempotency_key();
   if (!key) return call.refuse(key.error());
-  Submission submission{call.caller,   *key, is_import,      *call.body,
+  Submission submission{call.caller,   *key, kind == JobKind::import, *call.body,
                         polygons.hash, {},   call.reserver()};
+  submission.is_for_indexes = kind == JobKind::index;
   submission.shapes = polygons.shapes;
   const auto which = parse_try(call.exchange->head().try_of_call);
   if (!which) return call.refuse(which.error());
@@ -67,11 +69,11 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     call.refuse(status.error());
   };
   // Admission gives that refusal, unless the key has made a job already.
-  if (const auto used = is_import ? Result<>() : check_all_is_used(*call.body, geojson); !used) {
+  if (const auto used = is_census ? check_all_is_used(*call.body, geojson) : Result<>(); !used) {
     submission.regions = fail(used.error());
     if (geojson || !submission.request.value("regions", Json()).is_null())
       name_region_field(submission.request);  // As that job's request was hashed.
-  } else if (!is_import && (geojson || needs_its_maps(*call.body, call.context().live()))) {
+  } else if (is_census && (geojson || needs_its_maps(*call.body, call.context().live()))) {
     submission.pulse = std::make_shared<Pulse>();
     call.exchange->when_gone([pulse = submission.pulse] { pulse->call_off(); });
     return call.run_in_turn(call.services.region_throttle, [=] {
@@ -85,7 +87,7 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
 
 void submit_census(const Call& call) {
   with_job_body(call, max_job_bytes, [](const Call& parsed, const JobPolygons& polygons) {
-    submit(parsed, /*is_import=*/false, polygons);
+    submit(parsed, JobKind::census, polygons);
   });
 }
 
@@ -96,7 +98,11 @@ void submit_import(const Call& call) {
         {Problem::bad_input,
          "An import takes no query; make if_revision and the rest members of its body."});
   }
-  submit(call, /*is_import=*/true);
+  submit(call, JobKind::import);
+}
+
+void submit_index(const Call& call) {
+  submit(call, JobKind::index);
 }
 
 }  // namespace patchcensus

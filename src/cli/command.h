@@ -35,6 +35,7 @@ void add_describe_command(CLI::App& app);
 void add_worker_command(CLI::App& app);
 void add_job_commands(CLI::App& app);       // query, submit, status, result, cancel and jobs
 void add_download_commands(CLI::App& app);  // download, patches and labels
+void add_index_command(CLI::App& app);
 void add_maps_command(CLI::App& app);
 void add_regions_command(CLI::App& app);
 void add_trash_command(CLI::App& app);

@@ -168,8 +168,8 @@ Result<> show_status(ApiClient& client, const Options& options) {
 Result<> show_result(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const Json status, status_of(client, options));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
-  // An import's result holds no metrics to make a table of.
-  return print_result(result, status.at("kind") == "import" ? "json" : options.format);
+  const bool has_metrics = status.at("kind") != "import" && status.at("kind") != "index";
+  return print_result(result, has_metrics ? options.format : "json");
 }
 
 Result<> cancel(ApiClient& client, const Options& options) {

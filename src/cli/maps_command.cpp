@@ -4,15 +4,22 @@
 namespace patchcensus {
 namespace {
 
+std::string kinds_of_indexes(const Json& map) {
+  std::string kinds;
+  for (const Json& index : map.value("indexes", Json::array()))
+    kinds += (kinds.empty() ? "" : "+") + index.at("kind").get<std::string>();
+  return kinds.empty() ? "none" : kinds;
+}
+
 Result<> list_maps(ApiClient& client, const std::string& format) {
   TRY_ASSIGN(const Json document, client.ask({.path = "/v1/maps?partial=true"}));
-  std::vector<TableRow> rows{
-      {"name", "cols", "rows", "bytes", "warm", "copies", "owner", "imported", "version"}};
+  std::vector<TableRow> rows{{"name", "cols", "rows", "bytes", "warm", "copies", "owner",
+                              "imported", "version", "indexes"}};
   for (const Json& map : document.at("maps")) {
     rows.push_back({map.at("name"), map.at("size").at(0).dump(), map.at("size").at(1).dump(),
                     map.at("bytes").dump(), fmt::format("{:.0f}%", 100 * map.value("warm", 0.0)),
                     fmt::format("{:.1f}", map.value("copies", 0.0)), map.at("owner"),
-                    map.at("imported"), map.at("version")});
+                    map.at("imported"), map.at("version"), kinds_of_indexes(map)});
   }
   for (const Json& map : document.value("unconfirmed", Json::array())) {
     fmt::print(stderr,
@@ -20,7 +27,7 @@ Result<> list_maps(ApiClient& client, const std::string& format) {
                "it or another.\n",
                map.value("name", ""));
   }
-  return print_list(document, rows, "lrrrrrlll", format);
+  return print_list(document, rows, "lrrrrrllll", format);
 }
 
 }  // namespace

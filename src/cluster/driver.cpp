@@ -216,6 +216,7 @@ void Driver::place(const std::shared_ptr<Drive>& drive, Lane lane) {
       [this, weak = std::weak_ptr(drive)](Result<Product> product) {
         const auto same = weak.lock();
         if (!product) return on_root_failure(*same, product.error());
+        if (on_bad_derived) std::ranges::for_each(product->effort.bad_derived, on_bad_derived);
         if (!same->root->workload()) return end_query(*same, *product);
         conclude(same, std::make_shared<Product>(std::move(*product)));
       },

@@ -33,14 +33,15 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
-                    v.max_stored_bytes, v.submitted_ms, v.form, v.layers);
+                    v.max_stored_bytes, v.submitted_ms, v.form, v.layers, v.derived, v.gives_way);
   }
   if constexpr (is_same_v<Plain, OrderedLayer>) return std::tie(v.name, v.regions_key);
+  if constexpr (is_same_v<Plain, Derived>) return std::tie(v.kind, v.folder);
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
                     v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes, v.reused_cells,
-                    v.store_reads, v.bytes_of_store_reads);
+                    v.store_reads, v.bytes_of_store_reads, v.bad_derived);
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
@@ -140,6 +141,8 @@ void get(Reader& in, T& value) {
 bool is_usable(const Task& task) {
   return task.plan.pools > 0 && task.plan.fan_in > 1 && task.branch.leaves > 0 &&
          !task.branch.rect.empty() && task.order.flow < flows &&
+         (task.order.derived.empty() ||
+          task.order.derived.size() == task.order.map_folders.size()) &&
          (task.order.layers.empty() || task.order.layers.size() == task.order.map_folders.size());
 }
 

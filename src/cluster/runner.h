@@ -126,6 +126,9 @@ class Runner {
   // Told, perhaps often, of a query's piece that only waits for the store.
   std::function<void(const std::string& job_id)> on_store_wait;
 
+  // Told of each folder that a task has given to note_bad_derived.
+  std::function<void(const std::string& folder)> on_bad_derived;
+
   // As the workers last reported it.
   [[nodiscard]] virtual Warmth warmth_of(const std::string& /*map_folder*/) const { return {}; }
 

@@ -36,6 +36,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     background_check.on_poll();
     collector.on_poll();
     earlier_records.on_poll();
+    index_keeper.on_poll();
   };
   hooks.on_commit = [this](const Transaction& transaction, Revision revision) {
     jobs.on_commit(transaction, revision);

@@ -11,6 +11,7 @@
 #include "control/earlier_records.h"
 #include "control/garbage/collector.h"
 #include "control/garbage/trash_review.h"
+#include "control/indexes/index_keeper.h"
 #include "control/jobs.h"
 #include "control/ledger_while_fit.h"
 #include "control/query/queries.h"
@@ -51,6 +52,7 @@ struct Control {
   BackgroundCheck background_check{context};
   TrashReview trash_review{context};
   EarlierRecords earlier_records{context};
+  IndexKeeper index_keeper{context};
 };
 
 }  // namespace patchcensus

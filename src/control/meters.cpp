@@ -54,9 +54,11 @@ void QueryMeters::count(const Error* error, double seconds) {
 void Meters::on_start(const JobRecord& job, int64_t wall_clock_ms) {
   const double seconds = seconds_since_submission(job, wall_clock_ms);
   kinds[job.kind].until_start.add(seconds);
-  spdlog::info("Job {} starts after {:.3f} s: {} of {} for {}.", job.id, seconds,
-               job.kind == JobKind::import ? "an import" : "a " + job.analysis, job.map_name,
-               job.user);
+  const std::string what = job.kind == JobKind::import  ? "an import"
+                           : job.kind == JobKind::index ? "the indexing"
+                                                        : "a " + job.analysis;
+  spdlog::info("Job {} starts after {:.3f} s: {} of {} for {}.", job.id, seconds, what,
+               job.map_name, job.user);
 }
 
 void Meters::on_commit(const Transaction& transaction) {

@@ -47,13 +47,16 @@ struct QueryMeters {
 
 struct Meters {
   QueryMeters queries;
-  std::map<JobKind, KindMeters> kinds{
-      {JobKind::census, {}}, {JobKind::small_census, {}}, {JobKind::import, {}}};
+  std::map<JobKind, KindMeters> kinds{{JobKind::census, {}},
+                                      {JobKind::small_census, {}},
+                                      {JobKind::import, {}},
+                                      {JobKind::index, {}}};
 
   uint64_t accepted = 0;
   uint64_t refused_for_now = 0;
   uint64_t requests_shed = 0;
   uint64_t takeovers = 0;
+  uint64_t faulty_indexes = 0;
   uint64_t uploaded_bytes = 0;
 
   // Sums over the `run` of results.

@@ -2,6 +2,7 @@
 //
 //     maps/<job id>/<attempt>/...       the map that an import wrote
 //     results/<job id>/<attempt>/...    a job's result and patch table
+//     indexes/<job id>/<attempt>/...    one stored index (store/derived.h)
 //     uploads/<upload id>/...           a map on its way in, a job's polygons, or a set of regions
 //     identity/<cluster id>             whose store it is (store/cluster_store.h)
 //     ledger/...                        marks and stamps (ledger/witness.h, store/stamps.h)
@@ -21,6 +22,7 @@ namespace patchcensus {
 inline const std::string maps_area = "maps/";
 inline const std::string results_area = "results/";
 inline const std::string uploads_area = "uploads/";
+inline const std::string indexes_area = "indexes/";
 inline const std::string geojson_name = "geojson";
 
 [[nodiscard]] inline std::string path_of_attempt(const std::string& job_id,
@@ -35,6 +37,11 @@ inline const std::string geojson_name = "geojson";
 [[nodiscard]] inline std::string result_folder(const std::string& job_id,
                                                const std::string& attempt) {
   return results_area + path_of_attempt(job_id, attempt);
+}
+
+[[nodiscard]] inline std::string index_folder(const std::string& job_id,
+                                              const std::string& attempt) {
+  return indexes_area + path_of_attempt(job_id, attempt);
 }
 
 // For cluster/write_check.h. It is collected like the result of an attempt that lost.

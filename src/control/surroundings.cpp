@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "analyses/index_builders.h"
 #include "base/check.h"
 
 namespace patchcensus {
@@ -28,7 +29,9 @@ std::string Surroundings::random_id() const {
 }
 
 Surroundings real_surroundings() {
-  return {system_time_ms, secure_random};
+  Surroundings real{system_time_ms, secure_random};
+  for (const IndexBuilder& builder : index_builders()) real.index_kinds.emplace(builder.kind);
+  return real;
 }
 
 }  // namespace patchcensus

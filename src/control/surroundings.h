@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/loop.h"
@@ -52,6 +53,8 @@ struct Surroundings {
   std::string life_id;              // Of this process, and so of its crash.
   std::optional<Crash> last_crash;  // Of an earlier process. The ledger may not have counted it.
   std::function<void()> on_crash_counted = [] {};
+
+  std::set<std::string> index_kinds;  // Those that the workers can build.
 
   // Sixteen hexadecimal digits.
   [[nodiscard]] std::string random_id() const;

@@ -31,12 +31,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,
     passed_deadline, stored_upload_bytes, has_layers, further_regions_keys, further_inputs,
     admitted_by, is_private, is_by_admin, inputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListedIndex, kind, folder, recipe, maps, size_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Indexing, is_wanted, legends, listed, is_due,
+                                                due_clock_ms, withdrawals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,
                                                 turn_cols, has_current_grid, shown, is_cylindrical,
                                                 spacing, distortion, has_judged_codes,
-                                                may_have_codes_in_doubt)
+                                                may_have_codes_in_doubt, indexing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,
                                                 size_bytes, checksum, stored_ms, is_paged,
                                                 generation, is_private)

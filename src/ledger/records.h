@@ -20,7 +20,7 @@ namespace patchcensus {
 
 // Each kind has its own slots on a control node, so none waits behind another.
 // Every analysis counts as a census here.
-enum class JobKind { census, small_census, import };
+enum class JobKind { census, small_census, import, index };
 
 enum class JobState { pending, done, failed };
 
@@ -95,6 +95,30 @@ struct JobRecord {
   [[nodiscard]] bool is_purged() const { return expired && due_clock_ms <= ended_clock_ms; }
 };
 
+// See control/indexes/listing.h.
+struct ListedIndex {
+  std::string kind;
+  std::string folder;
+  uint64_t recipe = 0;  // A checksum of its kind, its maps' versions and what was declared.
+  uint32_t maps = 1;    // That list it.
+  uint64_t size_bytes = 0;
+
+  bool operator==(const ListedIndex&) const = default;
+};
+
+struct Indexing {
+  bool is_wanted = false;
+  std::vector<std::string> legends;  // Those that were declared, as JSON. The oldest is first.
+  std::vector<ListedIndex> listed;   // At most one of each kind.
+
+  // It has lost an index, and gets a job once the ledger's clock reaches that reading.
+  bool is_due = false;
+  uint64_t due_clock_ms = 0;
+  uint32_t withdrawals = 0;  // Of faulty ones, since a user last asked.
+
+  bool operator==(const Indexing&) const = default;
+};
+
 struct MapRecord {
   std::string name;
   std::string owner;
@@ -137,6 +161,8 @@ struct MapRecord {
   Revision shown = absent;
 
   uint64_t generation = 0;  // See shown_revision.
+
+  Indexing indexing;
 };
 
 struct RegionSetRecord {

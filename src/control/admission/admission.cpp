@@ -5,6 +5,7 @@
 #include "control/admission/long_requests.h"
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
+#include "control/indexes/index_request.h"
 #include "control/maps.h"
 #include "control/proof/confirming.h"
 #include "control/store_layout.h"
@@ -27,8 +28,10 @@ constexpr uint32_t long_queue_share = 10;
 
 // Neither the order of keys nor white space makes `request` another one.
 std::string hash_of(const Submission& submission, const Json& request) {
-  return sha256_of((submission.is_import ? "import" : "census") + nlohmann::json(request).dump() +
-                   submission.geojson_hash);
+  const char* kind = submission.is_import        ? "import"
+                     : submission.is_for_indexes ? "index"
+                                                 : "census";
+  return sha256_of(kind + nlohmann::json(request).dump() + submission.geojson_hash);
 }
 
 }  // namespace
@@ -65,7 +68,7 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
 
 void Admission::judge(const Shared& submission, bool caught_up) {
   Result<Proposal> proposal = propose(*submission, caught_up);
-  if (proposal && has_long_request(proposal->job))
+  if (proposal && !submission->is_for_indexes && has_long_request(proposal->job))
     return store_request(submission,
                          std::make_shared<std::string>(std::move(proposal->job.request)));
   if (proposal && !proposal->job.input_folder.empty() && !submission->stored_upload_bytes)
@@ -86,8 +89,9 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   TRY_ASSIGN(const Caller caller, caller_with(context_.live(), submission.caller.token_hash));
   TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY_ASSIGN(Proposal proposal,
-             submission.is_import
-                 ? propose_import(context_, caller, submission.request)
+             submission.is_import ? propose_import(context_, caller, submission.request)
+             : submission.is_for_indexes
+                 ? propose_index(context_, caller, submission.request)
                  : propose_census(context_, caller, submission.request, submission.regions));
   if (!submission.is_import || !uploads_of(proposal.job).empty()) {
     TRY(context_.result_usage.check_room(caller.user, context_.settings));
@@ -205,12 +209,10 @@ void Admission::commit_if_still_free(const Shared& submission, const Proposal& p
 void Admission::commit(const Shared& submission, const Proposal& proposal) {
   const JobRecord& job = proposal.job;
   const std::string history = keys::history_entry(job.user, job.submitted_ms, job.id);
-  Transaction entering = proposal.transaction;
-  entering.may_be_batched = !submission->is_import;  // Imports of one name need a strict order.
+  Transaction entering = entering_of(proposal);
+  // Imports of one name need a strict order, as do index jobs of one map.
+  entering.may_be_batched = !submission->is_import && !submission->is_for_indexes;
   entering.conditions.push_back({history, absent});
-  entering.puts.push_back({keys::pending + job.id, encode_record(job)});
-  entering.puts.push_back({history, job.id});
-  entering.puts.push_back({keys::history_entry(keys::everybody, job.submitted_ms, job.id), job.id});
   entering.reads_otherwise.push_back({.key = history});
   if (const std::string& key = submission->retry_key; !key.empty()) {
     entering.conditions.push_back({key, absent});

@@ -38,6 +38,7 @@ struct Submission {
   SentShapes shapes;
   std::shared_ptr<Pulse> pulse;  // If set, it can call off the placing of those.
   TryOfCall try_of_call;
+  bool is_for_indexes = false;
 };
 
 class Admission {

@@ -119,6 +119,15 @@ Result<> add_changes(const Resolved& asked, const StoredRegions& placed, Proposa
 
 }  // namespace
 
+Transaction entering_of(const Proposal& proposal) {
+  const JobRecord& job = proposal.job;
+  Transaction entering = proposal.transaction;
+  entering.puts.push_back({keys::pending + job.id, encode_record(job)});
+  for (const std::string_view user : {std::string_view(job.user), keys::everybody})
+    entering.puts.push_back({keys::history_entry(user, job.submitted_ms, job.id), job.id});
+  return entering;
+}
+
 tl::unexpected<Error> outdated_regions() {
   return fail(Problem::unavailable,
               "The map or the regions changed while they were read; send the job again.");

@@ -13,6 +13,9 @@ struct Proposal {
   Transaction transaction;  // What must hold, and what else must happen, as the job is entered.
 };
 
+// Its transaction, which then also enters the job. Requires: the record is complete.
+[[nodiscard]] Transaction entering_of(const Proposal& proposal);
+
 // A job's polygons, as the RegionAdmission has stored them. All is empty if it has none.
 struct StoredRegions {
   struct OfLayer {

@@ -55,6 +55,7 @@ void ResultUsage::on_inventory(const Inventory& inventory) {
   std::set<std::string> present;
   inventoried_.clear();
   for (const Suspect& suspect : inventory.suspects) {
+    if (suspect.area == indexes_area) continue;
     if (suspect.area == maps_area && is_spared(suspect, inventory)) continue;
     present.insert(id_of(suspect));
     if (!by_id_.contains(id_of(suspect))) inventoried_.push_back(suspect);

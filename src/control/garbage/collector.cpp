@@ -62,9 +62,11 @@ Result<std::vector<std::string>> announce_removal(Context& context, uint64_t gen
     const std::string notice = removal_notice(folder, generation);
     const Result<> put = context.store.put(notice, "");
     TRY_ASSIGN(auto objects, context.store.list(folder));
-    if (!put && !is_for_lack_of_room(put.error(), may_be_full) && !is_in_the_way(objects, notice))
+    const bool lacks_notice = !put && !folder.starts_with(indexes_area);  // None is ever restored.
+    if (lacks_notice && !is_for_lack_of_room(put.error(), may_be_full) &&
+        !is_in_the_way(objects, notice))
       return fail(put.error());
-    if (!put && context.store.is_remote()) TRY(break_tripwires(context.store, generation));
+    if (lacks_notice && context.store.is_remote()) TRY(break_tripwires(context.store, generation));
     // Without the note, a restored ledger names a loss too many.
     if (put && std::ranges::any_of(objects, is_named_by_a_record, &ObjectInfo::key))
       std::ignore = note_removal(context.store, folder, clock_ms, context.settings);

@@ -87,7 +87,11 @@ Result<> prolong_maps_in_use(KeyValue& ledger, const LiveRecords& live,
 
 void note_uses(const LiveRecords& live, Inventory& inventory) {
   std::set<std::string>& in_use = inventory.folders_in_use;
-  for (const auto& [name, map] : live.maps) in_use.insert(map.record.folder);
+  for (const auto& [name, map] : live.maps) {
+    in_use.insert(map.record.folder);
+    for (const ListedIndex& index : map.record.indexing.listed)
+      inventory.listed_indexes.insert(index.folder);
+  }
   for (const auto& [name, set] : live.region_sets)
     in_use.insert(upload_folder(set.record.upload_id));
   for (const auto& [id, upload] : live.uploads) in_use.insert(upload_folder(id));
@@ -160,6 +164,19 @@ Result<Finding> dead_attempts(const Suspect& suspect, const Inventory& inventory
   return found;
 }
 
+Result<Finding> unlisted_indexes(const Suspect& job, const Inventory& inventory, Store& store) {
+  TRY_ASSIGN(const auto attempts, store.list_folders(job.folder()));
+  if (attempts.empty()) TRY(store.remove_markers(job.folder()));
+  Finding found;
+  for (const std::string& attempt : attempts) {
+    std::string folder = index_folder(job.id, attempt);
+    if (!is_an_id(attempt) || inventory.listed_indexes.contains(folder)) continue;
+    found.dead_folders.push_back(std::move(folder));
+    found.due_clock_ms = 0;
+  }
+  return found;
+}
+
 // `found` has what the store holds.
 Result<Inventory> add_the_ledgers_part(Inventory found, KeyValue& ledger,
                                        const ControlSettings& settings) {
@@ -197,6 +214,7 @@ bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms) {
 Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSettings& settings) {
   Inventory found;
   TRY_ASSIGN(found.suspects, list_suspects(store));
+  std::ranges::move(list_index_jobs(store), std::back_inserter(found.suspects));
   TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
   TRY_ASSIGN(found.held_folders, folders_on_hold(ledger, store, settings));
   return add_the_ledgers_part(std::move(found), ledger, settings);
@@ -212,6 +230,7 @@ Result<Inventory> update_inventory(const Inventory& earlier, KeyValue& ledger,
 
 Result<Finding> examine(const Suspect& suspect, const Inventory& inventory, KeyValue& ledger,
                         Store& store, const ControlSettings& settings) {
+  if (suspect.area == indexes_area) return unlisted_indexes(suspect, inventory, store);
   TRY_ASSIGN(Finding found, suspect.area == uploads_area
                                 ? closed_upload(suspect, inventory, ledger)
                                 : dead_attempts(suspect, inventory, ledger, store, settings));

@@ -10,6 +10,9 @@
 //
 // A folder with no record stays. The record may be damaged, or newer than a restored backup.
 //
+// An index is the exception, since losing one costs only time. It is dead once its job is no longer
+// pending and no live map lists it. It has no time in the trash, and is never held.
+//
 // A dead map may still be read by jobs that were submitted before its deletion. They are all in an
 // inventory that shows the deletion, because a submission commits only while its map has its name.
 // So a folder that is dead and not in use stays so, however late the removal comes.
@@ -33,6 +36,7 @@ struct Inventory {
   std::set<std::string> held_folders;         // See hold.h.
   std::set<std::string> keys_being_imported;  // Of the maps that pending imports are to make.
   std::set<std::string> purged_ids;           // Of the last purges.
+  std::set<std::string> listed_indexes;       // Their folders.
   Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
   std::map<uint64_t, uint64_t> steps_ms;  // As in the ClockRecord, and today's for all readings.

@@ -18,8 +18,14 @@ struct Suspect {
   [[nodiscard]] std::string folder() const { return name() + "/"; }
 };
 
-// Of all areas.
+// Of all areas but that of the indexes, which a take-over neither keeps nor holds.
 [[nodiscard]] Result<std::vector<Suspect>> list_suspects(Store& store);
+
+// Whether a control node may have given a job or an attempt this name.
+[[nodiscard]] bool is_an_id(std::string_view name);
+
+// None if the store refuses to list them, so that all else is still collected.
+[[nodiscard]] std::vector<Suspect> list_index_jobs(Store& store);
 
 // The folders of a job's attempts, as map_folder() and result_folder() name them.
 [[nodiscard]] Result<std::vector<std::string>> list_attempt_folders(Store& store,

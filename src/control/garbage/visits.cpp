@@ -36,7 +36,11 @@ void Visits::begin_round(const Inventory& inventory, size_t settled_ones) {
   const bool forgets = std::ranges::count_if(purged_ids_, [&](const auto& id) {
                          return !earlier_purges.contains(id);
                        }) >= many_purges;
-  const auto known = std::exchange(due_, {});
+  auto known = std::exchange(due_, {});
+  for (const std::string& folder : std::exchange(listed_indexes_, inventory.listed_indexes)) {
+    if (!listed_indexes_.contains(folder))
+      known.erase(folder.substr(0, folder.find('/', indexes_area.size()) + 1));
+  }
   std::vector<Suspect> dead;
   std::vector<Suspect> settled;
   for (const Suspect& suspect : inventory.suspects) {

@@ -38,8 +38,9 @@ class Visits {
   bool is_sweeps_turn_ = false;
   std::string swept_last_;
   std::string settled_last_;
-  std::map<std::string, uint64_t> due_;  // For each folder of the last inventory.
-  std::set<std::string> purged_ids_;     // Likewise.
+  std::map<std::string, uint64_t> due_;   // For each folder of the last inventory.
+  std::set<std::string> purged_ids_;      // Likewise.
+  std::set<std::string> listed_indexes_;  // Likewise.
 };
 
 }  // namespace patchcensus

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include "control/indexes/listing.h"
 
 #include "analyses/whole_query.h"
 #include "census/landmarks.h"
@@ -368,6 +369,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
 void Answers::start(const std::shared_ptr<Piece>& piece) {
   Order order = piece->plan->order_of(*piece);
   order.carried += piece->landmarks;
+  add_derived(context_.live(), piece->plan->placing->resolved.maps, order);
   order.job_id = piece->id = "query-" + context_.surroundings.random_id();
   started_[piece->id] = piece.get();
   order.submitted_ms = context_.surroundings.wall_clock_ms();

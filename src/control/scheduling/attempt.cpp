@@ -7,7 +7,6 @@
 #include "analyses/workloads.h"
 
 #include "analyses/request_tail.h"
-#include "base/working_for.h"
 #include "census/report.h"
 #include "cluster/messages.h"
 #include "cluster/timing.h"
@@ -28,7 +27,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration store_retry_pause = 100ms;
 constexpr Duration hang_limit_after_takeover = 3s;
 constexpr Duration longest_pause_after_a_stray = 10s;
 constexpr Duration ledger_retry_pause = 20ms;
@@ -113,13 +111,14 @@ void Attempt::start() {
 void Attempt::begin() {
   const auto go_on = [this](const std::string& stamp) {
     stamp_ = stamp;
+    if (job_.record.kind == JobKind::index) return look_at_listed_indexes();
     job_.record.request_key.empty() ? judge_again() : load_request();
   };
   is_ending_ = false;
   Proof& proof = context_.proof();
   has_old_stamp_ = name_.empty() && !stuck_since_ && proof.is_current() &&
                    !proof.newest_stamp().empty() && job_.record.kind != JobKind::import &&
-                   !may_have_parts(job_.record);
+                   job_.record.kind != JobKind::index && !may_have_parts(job_.record);
   if (has_old_stamp_) {
     proof.prove([](const Result<std::string>& /*a_doubt_stops_all_writes*/) {});
     return go_on(proof.newest_stamp());
@@ -128,17 +127,6 @@ void Attempt::begin() {
   proof.prove(while_alive([this, go_on](const Result<std::string>& stamp) {
     if (!retries(stamp, &Attempt::begin)) go_on(*stamp);
   }));
-}
-
-template <class Work, class Then>
-void Attempt::call_store(const Work& work, Then then) {
-  // It may wait long for its place. If the calls of dropped attempts were still made on a store
-  // that hangs, no live attempt would get to make its own, and so to notice that.
-  const auto unless_dropped = [weak = weak_from_this(), work]() -> decltype(work()) {
-    if (weak.expired()) return fail(Problem::failed, "The attempt was dropped.");
-    return work();
-  };
-  store_gate_.offload(job_.record.user, for_job(job_.record.id, unless_dropped), while_alive(then));
 }
 
 void Attempt::load_request() {
@@ -184,6 +172,7 @@ void Attempt::stop() {
 
 Order Attempt::order() const {
   const JobRecord& job = job_.record;
+  if (job.kind == JobKind::index) return order_of_index();
   const std::string probes = doubts_workers_ ? probe_folder(job.id, name_) : "";
   if (job.kind == JobKind::import) {
     return {.job_id = job.id,
@@ -209,6 +198,7 @@ Order Attempt::order() const {
               .needs_usual_leaves = needs_usual_leaves_};
   for (const BoundMap& map : job.maps) {
     order.map_folders.push_back(map.folder);
+    order.derived.push_back(derived_of(context_.live(), map));
     if (!job.has_layers) continue;
     const auto own = job.further_regions_keys.find(map.name);
     order.layers.push_back({name_of_layer(job.request, order.layers.size(), map.name),
@@ -222,6 +212,11 @@ Activity Attempt::activity() const {
   Activity activity = computing_
                           ? Activity{context_.runner.progress(id), context_.runner.waiting_for(id)}
                           : Activity{result_ ? 1.0 : 0.0, stuck_on_};
+  if (indexes_.lacking > 0) {
+    const auto built = static_cast<double>(indexes_.built.size());
+    activity.progress =
+        (built + activity.progress) / (built + static_cast<double>(indexes_.lacking));
+  }
   if (activity.waiting_for.empty()) activity.waiting_for = last_stray_;
   if (activity.waiting_for.empty() && seems_to_hang()) {
     activity.waiting_for = fmt::format("A step of this job on {} seems to hang; check the store.",
@@ -235,7 +230,7 @@ Activity Attempt::activity() const {
 }
 
 uint64_t Attempt::work_done() const {
-  return computing_ ? context_.runner.work_done(job_.record.id) : 0;
+  return indexes_.cells + (computing_ ? context_.runner.work_done(job_.record.id) : 0);
 }
 
 Duration Attempt::silence() const {
@@ -273,6 +268,10 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
       std::chrono::duration<double>(context_.loop.now() - started_).count();
   context_.meters.on_computed(document["run"]);
   context_.usage.count_computing(job_.record.user, document["run"]);
+  if (job_.record.kind == JobKind::index) {
+    indexes_.core_seconds += document["run"].value("core_seconds", 0.0);
+    return measure_index();
+  }
   if (!job_.record.is_by_admin)
     hide_use_of_caches(document["run"],
                        Json::parse(json_of_request(job_.record.request), nullptr, false));
@@ -332,20 +331,6 @@ void Attempt::prove_map_saved() {
     call_store(look, on_read);
   };
   context_.proof().prove_written([] {}, while_alive(on_proven));
-}
-
-template <class T>
-bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
-  waiting_since_.reset();
-  if (outcome || !is_outage(outcome.error())) {
-    stuck_since_.reset();
-    stuck_on_.clear();
-    return false;
-  }
-  if (!stuck_since_) stuck_since_ = context_.loop.now();
-  stuck_on_ = outcome.error().message;
-  context_.loop.after(store_retry_pause, while_alive([this, step] { (this->*step)(); }));
-  return true;
 }
 
 void Attempt::on_saved(const Result<Manifest>& saved) {

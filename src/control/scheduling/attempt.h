@@ -6,9 +6,12 @@
 #include <memory>
 #include <optional>
 
+#include "base/working_for.h"
 #include "control/context.h"
+#include "control/indexes/listing.h"
 #include "control/result_file.h"
 #include "packed/manifest.h"
+#include "store/circuit_breaker.h"
 
 namespace patchcensus {
 
@@ -40,6 +43,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] bool is_ending() const { return is_ending_; }
 
  private:
+  static constexpr Duration store_retry_pause = std::chrono::milliseconds(100);
+
   [[nodiscard]] Duration silence() const;
   [[nodiscard]] bool seems_to_hang() const;
   [[nodiscard]] Duration overdue_for() const;
@@ -69,6 +74,14 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void end(const std::function<Transaction()>& plan);
   void try_to_end(Transaction ending, const std::function<void()>& again);
 
+  // attempt_at_indexes.cpp
+  void look_at_listed_indexes();
+  void build_next_index();
+  [[nodiscard]] Order order_of_index() const;
+  void measure_index();
+  void list_index(const ListedIndex& index);
+  void on_listed(const ListedIndex& index);
+
   // A callback that does nothing once this attempt is gone.
   template <class Then>
   auto while_alive(const Then& then) {
@@ -76,6 +89,18 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
       if (const auto self = weak.lock()) then(std::forward<decltype(values)>(values)...);
     };
   }
+
+  // How far an index job has come in this attempt.
+  struct Indexes {
+    bool has_looked = false;
+    std::set<std::string> faulty;  // Listed folders that the store lacks in part.
+    IndexBuild build;              // The present one.
+    size_t lacking = 0;            // With that one.
+    std::set<uint64_t> built;      // Their recipes.
+    uint64_t cells = 0;            // Of those.
+    double core_seconds = 0;
+    Json report = Json::array();
+  };
 
   Context& context_;
   Gate& store_gate_;
@@ -98,6 +123,32 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::optional<Instant> waiting_since_;  // For a proof, or for the job's request.
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
+  Indexes indexes_;
 };
+
+template <class Work, class Then>
+void Attempt::call_store(const Work& work, Then then) {
+  // It may wait long for its place. If the calls of dropped attempts were still made on a store
+  // that hangs, no live attempt would get to make its own, and so to notice that.
+  const auto unless_dropped = [weak = weak_from_this(), work]() -> decltype(work()) {
+    if (weak.expired()) return fail(Problem::failed, "The attempt was dropped.");
+    return work();
+  };
+  store_gate_.offload(job_.record.user, for_job(job_.record.id, unless_dropped), while_alive(then));
+}
+
+template <class T>
+bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
+  waiting_since_.reset();
+  if (outcome || !is_outage(outcome.error())) {
+    stuck_since_.reset();
+    stuck_on_.clear();
+    return false;
+  }
+  if (!stuck_since_) stuck_since_ = context_.loop.now();
+  stuck_on_ = outcome.error().message;
+  context_.loop.after(store_retry_pause, while_alive([this, step] { (this->*step)(); }));
+  return true;
+}
 
 }  // namespace patchcensus

@@ -3,6 +3,7 @@
 #include "control/admission/saved_legends.h"
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
+#include "control/indexes/listing.h"
 #include "control/maps.h"
 #include "ledger/keys.h"
 
@@ -125,6 +126,7 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
     if (!needed) return ending_as_failed(context, job, needed.error());
     if (*needed) map.legend = holder->record.legend;
   }
+  if (holder) map.indexing = without_indexes(holder->record.indexing);
   const Put naming{keys::maps + map.name, encode_record(map)};
   const Result<> readable = check_reads_back(naming);
   if (!readable) return ending_as_failed(context, job, readable.error());

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "control/indexes/index_request.h"
 #include "control/scheduling/ending.h"
 #include "control/scheduling/live_parts.h"
 #include "ledger/keys.h"
@@ -25,6 +26,7 @@ constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
 constexpr Duration source_patience = std::chrono::seconds(3);
 constexpr size_t most_attempts_to_overlap = 128;
 constexpr uint32_t most_patience = 50;
+constexpr uint32_t index_slots = 1;
 
 // Parts take some 2 KB a job in each heartbeat, so a job that is over before anyone looks sends
 // none.
@@ -48,6 +50,8 @@ LiveMaps live_maps(const LiveRecords& live) {
   for (const auto& [name, map] : live.maps) {
     maps.push_back(&map);
     folders.insert(checksum(map.record.folder));
+    for (const ListedIndex& index : map.record.indexing.listed)
+      folders.insert(checksum(index.folder));
   }
   for (const auto& [id, job] : live.pending) {
     for (const BoundMap& map : job.record.maps) folders.insert(checksum(map.folder));
@@ -385,6 +389,7 @@ void Scheduler::reconcile() {
   fill_slots(JobKind::small_census, context_.settings.small_census_slots);
   fill_slots(JobKind::census, context_.settings.census_slots);
   fill_slots(JobKind::import, context_.settings.import_slots);
+  fill_slots(JobKind::index, index_slots);
 }
 
 void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
@@ -428,6 +433,7 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) {
       if (!job || job->created != created || attempts_.contains(id) || claiming_.contains(id))
         continue;
       if (!is_mine(job->record) && !is_on_offer(*job)) continue;
+      if (awaits_older_index_job(context_.live(), *job)) continue;
       found.push_back({id, user, created});
       break;
     }

@@ -1,0 +1,14 @@
+\name{index_maps}
+\alias{index_maps}
+\title{Build a cluster's stored indexes}
+\description{Has a cluster build the stored indexes that its maps lack. They make later questions faster, and change
+  no result. Asking again costs nothing.}
+\usage{
+index_maps(x, reclass = NULL, group = NULL, wait = TRUE)
+}
+\arguments{
+  \item{x}{Maps of yours, or as an admin any, as in \code{\link{query}}.}
+  \item{reclass, group}{A legend to declare, as in \code{\link{census}}. Give at most one of the two.}
+  \item{wait}{Whether to return only when the job has ended.}
+}
+\value{The job's id, invisibly.}

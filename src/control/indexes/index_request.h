@@ -1,0 +1,21 @@
+// Turns a request for indexes into a job. The job names only its maps. What they are to have is in
+// their own records, so that it outlasts the job.
+#pragma once
+
+#include "control/admission/requests.h"
+#include "control/indexes/listing.h"
+
+namespace patchcensus {
+
+// The body of POST /v1/indexes. It is for the maps' owner or an admin.
+[[nodiscard]] Result<Proposal> propose_index(const Context& context, const Caller& caller,
+                                             Json request);
+
+// A job for these maps, whose `indexing` may have been changed, and for the rest of their series.
+[[nodiscard]] Result<Proposal> index_job_for(const Context& context,
+                                             std::vector<Stored<MapRecord>> maps);
+
+// Whether an older job is indexing one of its maps. It may leave nothing to do.
+[[nodiscard]] bool awaits_older_index_job(const LiveRecords& live, const Stored<JobRecord>& job);
+
+}  // namespace patchcensus
