@@ -22,6 +22,12 @@ It now tells a worker nothing for five seconds, if it has met one that another n
 **It also said that no workers were alive,** until the next presence came. It now calls the roll on each lane, holds queries for a second, and is not ready meanwhile.
 A worker that loses a lane says so on the others, which used to take the five seconds of a missed presence. A task that goes unheard is sent again on another lane.
 
+## No workers at rest
+
+With `query_wait_for_workers_seconds`, a query that finds no worker waits and then begins again. It waits before admission, so its time there is not mistaken for an overload.
+Clients give a query 61 s, so the wait ends at 50. That is enough for a pod on a machine that runs, and seldom for a new machine. The setting is off, because without an autoscaler it only delays the news of an outage.
+The autoscaler counted queries once they had ended, so a waiting one would have started no worker. It now has a gauge for those.
+
 ## The design
 
 Every task goes from its lead straight to a worker, as those of queries [already did](direct-dispatch.md). NATS only relays. The dispatcher assumes three things: any worker can run any task,

@@ -77,6 +77,8 @@ void add_queue(const Control& control, Exposition& out) {
   out.single("jobs_queued", context.live().pending.size() - running,
              "The cluster's pending jobs that have not started.");
   out.single("jobs_running", running, "The cluster's pending jobs that have started.");
+  out.single("queries_awaiting_workers", control.queries.count_awaiting_workers(),
+             "Queries that wait on this node for a first worker.");
   out.single("max_pending_jobs", context.settings.max_pending_jobs, "The ceiling on the two.");
   out.single("oldest_census_seconds", static_cast<double>(now_ms - oldest_census_ms) / 1000,
              "The age of the cluster's oldest pending census.");

@@ -35,6 +35,9 @@ struct ControlSettings {
   uint32_t max_pending_jobs = 4'000;
   uint32_t max_pending_jobs_per_user = 1'000;
   Duration max_queue_time = std::chrono::seconds(10);  // See waiting_clients.h. Zero for no limit.
+  // Lets a cluster have no workers at rest. Off because a client would rather hear of an outage at
+  // once; turn it on beside an autoscaler. See journal/one-dispatcher.md.
+  Duration query_wait_for_workers{};
   uint64_t max_upload_bytes = uint64_t{256} << 30;
   uint64_t max_upload_bytes_per_user = uint64_t{64} << 30;
   uint64_t max_map_bytes_per_user = uint64_t{1} << 40;

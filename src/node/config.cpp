@@ -42,6 +42,7 @@ void for_each_setting(auto& settings, const auto& visit) {
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));
   visit("max_queue_seconds", settings.max_queue_time, seconds(1));
+  visit("query_wait_for_workers_seconds", settings.query_wait_for_workers, seconds(1));
   visit("take_over_after_ms", settings.take_over_after, milliseconds(1));
   visit("result_expiry_seconds", settings.result_expiry, seconds(1));
   visit("job_expiry_seconds", settings.job_expiry, seconds(1));

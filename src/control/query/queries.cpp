@@ -15,6 +15,9 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration deadline_of_small = 20s;
 constexpr Duration deadline_of_large = 60s;
 
+// Clients wait for the longer of those, and the query must still be computed.
+constexpr Duration longest_wait_for_workers = 50s;
+
 // A crashed thread is held for a second (node/last_words.h), and its client must hear within that.
 constexpr Duration sweep_every = 100ms;
 constexpr Duration may_be_stuck_after = 1s;
@@ -104,6 +107,7 @@ struct Queries::Asked : Query {
   int tries = 0;
   std::shared_ptr<const JobBody> body;
   bool has_read_ledger = false;
+  Duration waited_for_workers{};
   std::optional<Result<std::string>> early_answer;  // It waits for that read.
 
   // Of the present try.
@@ -113,6 +117,7 @@ struct Queries::Asked : Query {
   std::shared_ptr<Pulse> while_wanted;  // Dropping it calls off that preparation, and its sandbox.
   std::shared_ptr<const Placing> placing;
   Instant planned;
+  bool awaits_workers = false;
   std::shared_ptr<Answers::Gathering> gathering;
 
   [[nodiscard]] QueryQueue::Asker asker() const { return {caller.user, visitor}; }
@@ -213,6 +218,7 @@ std::function<void()> Queries::way_to_step_aside(const Asked& asked, const Gate:
 
 void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   ++asked.tries;
+  asked.awaits_workers = false;
   asked.names = context_.live().names();
   asked.place_while_preparing =
       preparing_.add(asked.caller.user, asked.visitor, context_.loop.now());
@@ -304,6 +310,9 @@ void Queries::write_answer(Asked& asked) {
 void Queries::fail_or_begin_again(Asked& asked, const Error& error) {
   asked.gathering.reset();
   if (has_crashed_workers(error)) return ban(asked.name(), error);
+  asked.awaits_workers =
+      error.message == no_workers_for_a_query().value().message && may_wait_for_workers(asked);
+  if (asked.awaits_workers) return;
   if (error.problem == Problem::overloaded) return end(asked, fail(error));
   if (error.problem == Problem::bad_input) return conclude(asked, fail(error));
   context_.ledger.catch_up(for_this_try(asked, [this, error](Asked& same,
@@ -313,6 +322,16 @@ void Queries::fail_or_begin_again(Asked& asked, const Error& error) {
     if (same.tries < most_tries) return begin(same);
     end(same, fail(Problem::unavailable, "The maps keep changing while they are read; try again."));
   }));
+}
+
+bool Queries::may_wait_for_workers(const Asked& asked) const {
+  return context_.loop.now() - asked.came <
+         std::min(context_.settings.query_wait_for_workers, longest_wait_for_workers);
+}
+
+size_t Queries::count_awaiting_workers() const {
+  return std::ranges::count_if(unanswered_,
+                               [](const auto& each) { return each.second->awaits_workers; });
 }
 
 // A portal that sends the query again and again would otherwise keep the nodes down.
@@ -351,6 +370,14 @@ void Queries::sweep_later() {
 }
 
 void Queries::end_if_late(Asked& asked) {
+  const bool is_gathering = asked.gathering && asked.gathering->reply;
+  if (is_gathering && context_.runner.cores() == 0 && may_wait_for_workers(asked))
+    return fail_or_begin_again(asked, no_workers_for_a_query().value());
+  if (asked.awaits_workers) {
+    asked.waited_for_workers = context_.loop.now() - asked.came;
+    if (context_.runner.cores() > 0) return begin(asked);
+    return may_wait_for_workers(asked) ? void() : end(asked, no_workers_for_a_query());
+  }
   const Answers::Gathering* const gathering = asked.gathering.get();
   const Duration age = context_.loop.now() - asked.came;
   const Duration deadline =
@@ -360,7 +387,7 @@ void Queries::end_if_late(Asked& asked) {
     return end(asked, too_much_waiting());
   }
   const std::string reason = gathering ? answers_.set_aside_if_stuck(*gathering) : "";
-  if (age < deadline) return;
+  if (age < std::min(deadline + asked.waited_for_workers, deadline_of_large)) return;
   end(asked, fail(Problem::unavailable,
                   "The query was not done within {} s; try again, or submit it as a job.{}{}",
                   deadline / 1s, reason.empty() ? "" : " ", reason));

@@ -52,6 +52,8 @@ class Queries {
   // function that this returns.
   std::function<void()> ask(Query query, Reply<std::string> reply);
 
+  [[nodiscard]] size_t count_awaiting_workers() const;
+
  private:
   struct Asked;
   struct Preparation;
@@ -70,6 +72,7 @@ class Queries {
   void on_prepared(Asked& asked);
   void write_answer(Asked& asked);
   void fail_or_begin_again(Asked& asked, const Error& error);
+  [[nodiscard]] bool may_wait_for_workers(const Asked& asked) const;
   void ban(const std::string& name, const Error& error);
   void refuse_for_a_while(const std::string& name, const Error& error);
   void sweep_later();

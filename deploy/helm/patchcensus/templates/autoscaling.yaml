@@ -25,5 +25,5 @@ spec:
         query: >-
           sum(rate(patchcensus_core_seconds_total{{ $ours }}[3m])) / {{ $own.busyCoresPerWorker }}
           + max(patchcensus_jobs_queued{{ $ours }} + patchcensus_jobs_running{{ $ours }})
-          + (sum(rate(patchcensus_queries_total{{ $ours }}[3m])) > bool 0)
+          + (sum(rate(patchcensus_queries_total{{ $ours }}[3m])) + sum(patchcensus_queries_awaiting_workers{{ $ours }}) > bool 0)
 {{- end }}
