@@ -82,13 +82,12 @@ The middle column has two changes. Queries have no such roots, so their row show
 
 ## Where it stands
 
-Four patches apply in this order to 945a0017. The first three also merge into 9e284eae without a conflict, where they have not been built.
+Three patches apply in this order to 945a0017. The first two also merge into 9e284eae without a conflict, where they have not been built.
 
 | Patch | What it does | What it has passed |
 |---|---|---|
-| [1](rivals/dispatch-1-wait-for-workers.patch) | With `query_wait_for_workers_seconds`, a query waits for a first worker, and a gauge tells the autoscaler. It waits before admission, so that is not mistaken for an overload. Clients give a query 61 s, so the wait ends at 50. | Its own tests, of which one goes from no workers to 64 and back under load. The chart's tests were not run. |
 | [2](rivals/dispatch-2-no-loops.patch) | Workers are counted, and found by their pool. | See the next row. |
-| [3](rivals/dispatch-3-roots-on-workers.patch) | A busy driver gives a plain census to one worker. | With 1 and 2, once: `cluster_test`, 1,200 seeds of the simulator, a comparison with `verify` in which a root's worker dies, and the tests of monitoring and upgrades. No trial of `tests/faults`. |
+| [3](rivals/dispatch-3-roots-on-workers.patch) | A busy driver gives a plain census to one worker. | With 2, once: `cluster_test`, 1,200 seeds of the simulator, a comparison with `verify` in which a root's worker dies, and the tests of monitoring and upgrades. No trial of `tests/faults`. |
 | [4](rivals/dispatch-4-push.patch) | It pushes every task, and deletes the queues and referrals: 329 lines in, and 2,109 out. | **Only the benchmarks above.** |
 
 The fourth still needs these, in this order:

@@ -33,3 +33,24 @@ def test_a_restarted_control_node_that_is_ready_answers_queries(cluster):
         starting.result()
         assert ready.json()["workers"] > 0
         assert answer.status_code == 200, answer.text
+
+
+def test_jobs_that_run_while_all_workers_connect_again_are_right(new_cluster):
+    cluster = new_cluster("--set", "grain_side=256", "--set", "fan_in=4", workers=6)
+    cluster.run("synth", "--name", "land", "--size", "2048x1024", "--preset", "dense")
+
+    def digest_of(job):
+        assert cluster.wait(job)["state"] == "done"
+        return cluster.request("GET", f"/v1/jobs/{job}/result").json()["digest"]
+
+    expected = digest_of(cluster.submit({"raster": "land"}))
+    jobs = [cluster.submit({"raster": "land", "tile": 2, "no_reuse": True}, via=node) for node in 2 * cluster.names("control")]
+    servers = [pid for pid in cluster.pids(*cluster.names("control")) if Path(f"/proc/{pid}/comm").read_text() == "nats-server\n"]
+    for server in servers:
+        os.kill(server, signal.SIGSTOP)
+    try:
+        eventually(lambda: all(cluster.log(name).count("its server fell silent") >= 3 for name in cluster.names("worker")))
+    finally:
+        for server in servers:
+            os.kill(server, signal.SIGCONT)
+    assert {digest_of(job) for job in jobs} == {expected}

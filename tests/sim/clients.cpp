@@ -73,7 +73,17 @@ void Clients::plan_errands() {
   }
 }
 
+void Clients::submit_plain_census() {
+  const uint64_t number = ++requests_;
+  const Json body = {{"raster", map_name},
+                     {"max_classes", number},
+                     {"connectivity", dice_.one_of({4, 8})},
+                     {"patches", false}};
+  submit(judge_.enter({number, body}));
+}
+
 void Clients::run_errand() {
+  if (fleet_.scenario.twist.is_burst && dice_.chance(0.7)) return submit_plain_census();
   if (dice_.chance(0.15)) return import_map();
   if (dice_.chance(0.05)) return delete_the_map();
   if (dice_.chance(0.05)) return delete_and_restore_the_map();

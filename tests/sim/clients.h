@@ -18,6 +18,7 @@ class Clients {
 
   // Spreads the scenario's errands over its storm.
   void plan_errands();
+  void submit_plain_census();
 
   [[nodiscard]] bool are_done() const { return open_errands_ == 0; }
 

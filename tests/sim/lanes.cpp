@@ -8,6 +8,12 @@ namespace {
 constexpr Duration accept_within = 300ms;
 constexpr Duration reconnect_every = 200ms;
 
+bool is_answer_of_lead(const std::string& bytes) {
+  const auto message = decode_message(bytes);
+  const auto* answer = message ? std::get_if<PartAnswer>(&*message) : nullptr;
+  return answer != nullptr && answer->effort.tasks > 0;
+}
+
 }  // namespace
 
 void Server::admit(Connection& connection, const std::string& shared_address) {
@@ -130,6 +136,11 @@ void Endpoint::send(Lane lane, std::string_view address, std::string message) {
       message = encode(decoded);
       lanes_.garbling = Lanes::Garbling::done;
     }
+  }
+  if (lanes_.leads_to_kill > 0 && process_.can_act() && is_answer_of_lead(message)) {
+    --lanes_.leads_to_kill;
+    world_.note("fault: a lead dies in its last merge");
+    process_.kill();
   }
   transmit(lane, false, [to = std::string(address), message = std::move(message)](Connection& on) {
     on.server.route(to, message);

@@ -60,6 +60,8 @@ struct Lanes {
 
   // One answer in a run may lose its end before it is sealed, as if in a worker's bad memory.
   enum class Garbling { not_yet, next_answer, done } garbling = Garbling::not_yet;
+
+  uint32_t leads_to_kill = 0;  // Each as it is about to send what it has merged.
 };
 
 // One process's Engine.

@@ -20,6 +20,7 @@ struct Options {
   uint64_t seeds = 1'000;
   unsigned threads = std::thread::hardware_concurrency();
   uint64_t max_failures = 10;
+  Twist twist;
 };
 
 class Campaign {
@@ -40,8 +41,9 @@ class Campaign {
     for (uint64_t seed = next_++;
          seed < options_.first + options_.seeds && failures_ < options_.max_failures;
          seed = next_++) {
-      Verdict verdict = run_seed(seed);
-      if (seed % replay_every == 1 && run_seed(seed).fingerprint != verdict.fingerprint) {
+      Verdict verdict = run_seed(seed, options_.twist);
+      if (seed % replay_every == 1 &&
+          run_seed(seed, options_.twist).fingerprint != verdict.fingerprint) {
         verdict.broken_promise = "[a seed replays] a second run took another course";
       }
       record(seed, verdict);
@@ -92,6 +94,10 @@ int main(int argc, char** argv) {
   app.add_option("--first", options.first, "The first of them");
   app.add_option("--threads", options.threads, "How many run at once");
   app.add_option("--max-failures", options.max_failures, "Stop after so many");
+  app.add_flag("--burst", options.twist.is_burst, "Submit many censuses, and kill their leads");
+  app.add_option_function<uint32_t>(
+      "--rest", [&](uint32_t seconds) { options.twist.rest = std::chrono::seconds(seconds); },
+      "Let the cluster rest for so many seconds after its import");
   const auto* replay = app.add_option("--replay", options.first, "Tell the story of this one seed");
   CLI11_PARSE(app, argc, argv);
 

@@ -18,7 +18,8 @@ thread_local uint64_t seed_of_thread = 0;
 
 class Run {
  public:
-  explicit Run(uint64_t seed) : world_(seed), scenario_(draw_scenario(seed, world_.dice)) {
+  Run(uint64_t seed, const Twist& twist)
+      : world_(seed), scenario_(draw_scenario(seed, twist, world_.dice)) {
     fleet_.ledger.on_commit = std::bind_front(&Judge::on_commit, &judge_);
     fleet_.objects.on_remove = std::bind_front(&Judge::on_remove, &judge_);
     fleet_.before_worker_puts = std::bind_front(&Judge::before_worker_puts, &judge_);
@@ -31,11 +32,12 @@ class Run {
     world_.note(fmt::format("runs with {:4} workers", scenario_.workers),
                 fmt::format("and {} control nodes", scenario_.control_nodes));
     clients_.import_map();
-    if (scenario_.storm_from_the_start) {
+    if (scenario_.storm_from_the_start && scenario_.twist.rest == 0s) {
       begin_storm(fleet_, judge_);
       world_.run_for(scenario_.storm / 4);
     } else {
       await_jobs();
+      if (scenario_.twist.rest > 0s) rest();
       begin_storm(fleet_, judge_);
     }
     clients_.plan_errands();
@@ -88,6 +90,15 @@ class Run {
     if (await(have_ended, patience_for_jobs())) return;
     world_.require(false, "every job ends", "{} still waits",
                    judge_.has_pending_jobs() ? "job " + judge_.any_pending_job() : "a client");
+  }
+
+  // No fault explains a wait after it, so a job must end in a small part of the usual patience.
+  void rest() {
+    world_.run_for(scenario_.twist.rest);
+    clients_.submit_plain_census();
+    const auto has_ended = [&] { return !judge_.has_pending_jobs() && clients_.are_done(); };
+    world_.require(await(has_ended, time_to_recover / 6), "a rest costs nothing",
+                   "the first job after it still waits");
   }
 
   void await_rest() {
@@ -145,11 +156,11 @@ class Run {
 }  // namespace
 
 // On a thread of its own, so that no run finds what an earlier one left in a thread's caches.
-Verdict run_seed(uint64_t seed) {
+Verdict run_seed(uint64_t seed, const Twist& twist) {
   Verdict verdict;
   std::thread([&] {
     seed_of_thread = seed;
-    verdict = Run(seed).play();
+    verdict = Run(seed, twist).play();
   }).join();
   return verdict;
 }

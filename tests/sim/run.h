@@ -2,7 +2,7 @@
 // cluster must finish everything, fall quiet and collect its garbage.
 #pragma once
 
-#include "sim/world.h"
+#include "sim/scenario.h"
 
 namespace patchcensus::sim {
 
@@ -13,7 +13,7 @@ struct Verdict {
 };
 
 // The same seed gives the same run, event for event.
-[[nodiscard]] Verdict run_seed(uint64_t seed);
+[[nodiscard]] Verdict run_seed(uint64_t seed, const Twist& twist);
 
 // On the thread of a run, its seed. For reporting a crash.
 [[nodiscard]] uint64_t running_seed();

@@ -47,8 +47,9 @@ void draw_map(Scenario& scenario, Dice& dice) {
 
 }  // namespace
 
-Scenario draw_scenario(uint64_t seed, Dice& dice) {
-  Scenario scenario{.control_nodes = dice.one_of({1U, 2U, 3U, 3U}),
+Scenario draw_scenario(uint64_t seed, const Twist& twist, Dice& dice) {
+  Scenario scenario{.twist = twist,
+                    .control_nodes = dice.one_of({1U, 2U, 3U, 3U}),
                     .workers = dice.one_of({1U, 2U, 3U, 4U, 6U, 12U}),
                     .most_cores = dice.one_of({1U, 1U, 2U, 5U, 8U}),
                     .users = dice.one_of({1U, 2U, 6U}),
@@ -64,6 +65,15 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   draw_map(scenario, dice);
   if (dice.chance(0.25)) scenario.store_kind = ClusterStore::Kind::folder;
   if (seed % 3 == 1) scenario.plan.pools = 0;  // They then follow the number of workers.
+  if (twist.is_burst) {
+    scenario.errands = dice.between(8, 16);
+    scenario.control.census_slots = 16;
+    scenario.control.tiny_job_cells = 0;
+    scenario.map = {dice.between(10, 14), dice.between(10, 14)};
+    scenario.plan.grain_side = 2;
+    scenario.plan.fan_in = dice.one_of({5U, 64U, 64U});
+    scenario.plan.pools = dice.one_of({2U, 8U});
+  }
   if (seed % 2'000 == 0) {
     scenario.control_nodes = 3;
     scenario.workers = 1'000;

@@ -8,7 +8,16 @@
 
 namespace patchcensus::sim {
 
+// What the command line adds to every seed.
+struct Twist {
+  Duration rest{};  // Between the import and the errands.
+
+  // Many plain censuses come at once. Leads die in their last merge, and all workers connect again.
+  bool is_burst = false;
+};
+
 struct Scenario {
+  Twist twist;
   uint32_t control_nodes = 3;
   uint32_t workers = 1;
   uint32_t most_cores = 1;  // Of one worker.
@@ -33,6 +42,6 @@ struct Scenario {
 };
 
 // One seed in 2,000 has 1,000 workers.
-[[nodiscard]] Scenario draw_scenario(uint64_t seed, Dice& dice);
+[[nodiscard]] Scenario draw_scenario(uint64_t seed, const Twist& twist, Dice& dice);
 
 }  // namespace patchcensus::sim

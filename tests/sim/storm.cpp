@@ -289,6 +289,16 @@ void inject(Fleet& fleet, Judge& judge, const Kind& kind) {
   (Faults(fleet, judge).*kind.inject)();
 }
 
+void strike_a_burst(Fleet& fleet) {
+  World& world = fleet.world;
+  fleet.lanes.leads_to_kill = world.dice.below(5);
+  if (world.dice.chance(0.5)) return;
+  world.after(world.dice.up_to(fleet.scenario.storm), [&fleet] {
+    fleet.world.note("fault: all workers connect again");
+    for (WorkerNode* node : fleet.workers) node->engine.hang_up();
+  });
+}
+
 }  // namespace
 
 void begin_storm(Fleet& fleet, Judge& judge) {
@@ -301,6 +311,8 @@ void begin_storm(Fleet& fleet, Judge& judge) {
     const Weather was = world.weather;
     world.weather = {.ledger_is_down = was.ledger_is_down, .store_is_down = was.store_is_down};
   });
+
+  if (scenario.twist.is_burst) strike_a_burst(fleet);
 
   // Half of a run's faults are of one kind, so that some runs repeat a fault many times.
   const Kind& favourite = kinds[world.dice.below(kinds.size())];
