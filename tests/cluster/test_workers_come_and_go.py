@@ -39,27 +39,33 @@ def test_every_query_is_answered_from_no_workers_to_64_and_back(new_cluster, tmp
     first, *others = cluster.names("worker")
     cluster.run("synth", land := tmp_path / "land.tif", "--size", "600x400")
     truths = [json.loads(cluster.run("verify", land, "--window", ",".join(map(str, each)), "--format", "json").stdout) for each in WINDOWS]
-    is_over = threading.Event()
+    is_over, counts = threading.Event(), [0] * len(WINDOWS)
 
-    def keep_asking(window, truth):
-        count = 0
-        while not is_over.wait(0.02) and count < 10_000:
-            answer = cluster.request("POST", "/v1/query", json={"raster": "land", "window": window, "no_reuse": True})
+    def keep_asking(number):
+        while not is_over.wait(0.02):
+            answer = cluster.request("POST", "/v1/query", json={"raster": "land", "window": WINDOWS[number], "no_reuse": True})
             assert answer.status_code == 200, answer.text
-            assert answer.json()["digest"] == truth["digest"]
-            count += 1
-        return count
+            assert answer.json()["digest"] == truths[number]["digest"]
+            counts[number] += 1
+
+    def await_answers_from(workers):
+        eventually(lambda: cluster.request("GET", "/readyz").json().get("workers") == workers)
+        before = list(counts)
+        eventually(lambda: all(now > then + 1 for now, then in zip(counts, before, strict=True)))
 
     with ThreadPoolExecutor(len(WINDOWS)) as pool:
+        askers = pool.map(keep_asking, range(len(WINDOWS)))
         try:
-            counts = pool.map(keep_asking, WINDOWS, truths)
             eventually(lambda: waiting_queries(cluster) == len(WINDOWS))
             cluster.start(first)
+            await_answers_from(1)
             cluster.start(*others)
+            await_answers_from(64)
             give_notice(cluster, [first, *others[1:]])
+            await_answers_from(1)
             give_notice(cluster, others[:1])
-            eventually(lambda: waiting_queries(cluster) == len(WINDOWS), seconds=15)
+            eventually(lambda: waiting_queries(cluster) == len(WINDOWS))
         finally:
             is_over.set()
             cluster.start(first)
-        assert min(counts) > 1
+            list(askers)

@@ -358,8 +358,8 @@ void Queries::sweep_later() {
     }
     std::vector<std::shared_ptr<Asked>> slow;
     for (const auto& [number, asked] : unanswered_) {
-      if (context_.loop.now() - asked->came < may_be_stuck_after) break;
-      slow.push_back(asked);
+      if (asked->awaits_workers || context_.loop.now() - asked->came >= may_be_stuck_after)
+        slow.push_back(asked);
     }
     for (const auto& asked : slow) {
       if (const auto gathering = asked->gathering) answers_.pass_long_pieces(gathering);
