@@ -84,6 +84,7 @@ def openapi(analyses, text):
         for option in analysis["options"]:
             members[option["name"]] = option["schema"] | {"description": help_of(option)}
             required += [option["name"]] if option.get("required") else []
+        members["explain"] = {"type": "boolean", "description": "Only for a query. Adds query_id, routes and timeline to the result's run."}
         rows = ",\n".join(f'    "{key}": {json.dumps(value)}' for key, value in members.items())
         lines += [
             f'"{request_name(analysis)}": {{',

@@ -96,13 +96,17 @@ class Client:
         *,
         region_set: str | None = None,
         visitor: str | None = None,
+        explain: bool = False,
         **options: Unpack[JobOptions],
     ) -> Result:
         """As `run`, but in one request, and the cluster keeps nothing. Its only output is `patches`.
 
         A portal names the `visitor` who asks, so that its visitors take turns within its share.
+        With `explain`, the result's `run` has the route of each map and a timeline.
         """
         request, regions = _request_for(name, region_set, options)
+        if explain:
+            request["explain"] = True
         # A node gets all the time that a query may take, so it must first show that it is not frozen.
         if len(self._connection.servers) > 1:
             self._connection.ask("GET", "/healthz")

@@ -2,8 +2,8 @@
 
 #include "census/pack_rims.h"
 #include "census/reuse.h"
-#include "packed/round_of_reads.h"
 #include "packed/task_blocks.h"
+#include "store/round_of_reads.h"
 
 namespace patchcensus {
 namespace {

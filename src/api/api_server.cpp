@@ -54,7 +54,7 @@ Response preflight(const ControlSettings& settings, const RequestHead& head,
           {{"Access-Control-Allow-Methods", allowed_methods},
            {"Access-Control-Allow-Headers",
             "Authorization, Content-Type, Idempotency-Key, If-Range, Patchcensus-Try, "
-            "Patchcensus-Visitor, Range"},
+            "Patchcensus-Visitor, Range, traceparent, tracestate"},
            {"Access-Control-Max-Age", "7200"}}};
 }
 

@@ -23,6 +23,7 @@ struct RequestHead {
   std::string accept_encoding;
   std::string visitor;
   std::string origin;
+  std::string traceparent;
   std::string try_of_call;  // The header Patchcensus-Try.
 };
 

@@ -27,6 +27,12 @@ Response response_to(Result<std::string> answer) {
 
 Result<JobBody> parse_query(std::string text) {
   TRY_ASSIGN(JobBody body, parse_job_body(std::move(text)));
+  if (const Json explain = body.request.value("explain", Json()); !explain.is_null()) {
+    if (!explain.is_boolean())
+      return fail(Problem::bad_input, "The query's explain must be true or false.");
+    body.explains = explain;
+  }
+  body.request.erase("explain");
   TRY(check_all_is_used(body.request, body.geojson));
   if (body.geojson || !body.request.value("regions", Json()).is_null()) {
     name_region_field(body.request);
@@ -42,11 +48,15 @@ void ask(Control& control, Caller caller, const std::shared_ptr<MeteredExchange>
               .reserve = std::bind_front(&MeteredExchange::reserve_in_all, exchange),
               .waited = waited,
               .accepts_zstd = choose_coding(exchange->head().accept_encoding) == Coding::zstd};
+  query.id = control.context.surroundings.random_id();
+  query.traceparent = traceparent_below(exchange->head().traceparent, query.id);
   query.parse = [text = std::move(body)]() mutable { return parse_query(std::move(text)); };
-  const auto call_off =
-      control.queries.ask(std::move(query), [exchange](Result<std::string> answer) {
-        exchange->respond(response_to(std::move(answer)));
-      });
+  const auto reply = [exchange, id = query.id](Result<std::string> answer) {
+    Response response = response_to(std::move(answer));
+    response.headers["Patchcensus-Query-Id"] = id;
+    exchange->respond(std::move(response));
+  };
+  const auto call_off = control.queries.ask(std::move(query), reply);
   exchange->when_gone([&loop = control.context.loop, call_off] { loop.after({}, call_off); });
 }
 

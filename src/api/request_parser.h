@@ -38,6 +38,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     if (field == Field::accept_encoding) head.accept_encoding = std::string(value);
     if (field == Field::expect) expects_continue = !is_http_1_0 && iequals(value, "100-continue");
     if (iequals(name, "Patchcensus-Visitor")) head.visitor = std::string(value);
+    if (iequals(name, "traceparent")) head.traceparent = std::string(value);
     if (iequals(name, "Patchcensus-Try")) head.try_of_call = std::string(value);
     if (iequals(name, "Idempotency-Key")) head.idempotency_key = std::string(value);
   }

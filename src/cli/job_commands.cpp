@@ -1,5 +1,6 @@
 // patchcensus query, submit, status, result, cancel and jobs.
 #include "analyses/inline_patches.h"
+#include "base/printable.h"
 #include "census/region_job.h"
 #include "cli/given_changes.h"
 #include "cli/job_options.h"
@@ -22,6 +23,7 @@ struct Options {
   std::vector<std::string> map_names;
   JobOptions job;
   bool overwrite = false;
+  bool explain = false;
   std::string idempotency_key;
 
   std::string user;
@@ -116,6 +118,28 @@ Result<std::optional<OutputFile>> stage_patches(const JobOptions& job, Publicati
   return OutputFile::staged_or_stream(path->second, publication);
 }
 
+void print_explanation(const Json& run) {
+  std::fflush(stdout);
+  std::string text = fmt::format("The query {} took {:.3f} s.\n", run.value("query_id", ""),
+                                 run.value("seconds", 0.0));
+  for (size_t map = 0; const Json& route : run.value("routes", Json::array())) {
+    text += printable(fmt::format("{}: {}", run.at("maps").at(map++).value("name", ""),
+                                  route.get<std::string>())) +
+            '\n';
+  }
+  text += "  start seconds  step\n";
+  for (const Json& step : run.value("timeline", Json::array())) {
+    std::string line = fmt::format("{:7.3f} {:7.3f}  {}", step.value("start", 0.0),
+                                   step.value("seconds", 0.0), step.value("step", ""));
+    if (step.contains("node")) line += " on " + step.value("node", "");
+    for (const char* count : {"reads", "bytes", "repeats"}) {
+      if (step.contains(count)) line += fmt::format(", {} {}", step[count].dump(), count);
+    }
+    text += printable(line) + '\n';
+  }
+  fmt::print(stderr, "{}", text);
+}
+
 // It goes to a node that has just answered, which then gets all the time that a query may take.
 Result<> query(ApiClient& client, const Options& options) {
   constexpr std::chrono::seconds longest_query(61);
@@ -123,7 +147,9 @@ Result<> query(ApiClient& client, const Options& options) {
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
   TRY_ASSIGN(auto patches, stage_patches(options.job, publication));
-  const std::string body = body_of_job(request_of(options, prepared.job), prepared.geojson);
+  Json request = request_of(options, prepared.job);
+  if (options.explain) request["explain"] = true;
+  const std::string body = body_of_job(request, prepared.geojson);
   if (client.server_count() > 1) TRY(client.ask_for_text({.path = "/healthz"}));
   TRY_ASSIGN(const std::string text,
              client.ask_for_text(
@@ -134,7 +160,9 @@ Result<> query(ApiClient& client, const Options& options) {
     TRY(patches->close());
     result.json.erase(inline_patches_key);
   }
-  return deliver(result, options, prepared, publication, package);
+  TRY(deliver(result, options, prepared, publication, package));
+  if (options.explain && options.format != "json") print_explanation(result.json.at("run"));
+  return {};
 }
 
 Result<> submit(ApiClient& client, const Options& options) {
@@ -215,6 +243,10 @@ void add_query(CLI::App& app) {
     if (option.output == OutputKind::none || option.name == patches_output) continue;
     command.get_option(flag_named(option.name))->group("");
   }
+  // It gains no time, and is off because it lengthens the answer. Turn it on to learn why a query
+  // is slow. See journal/slow-queries.md.
+  command.add_flag("--explain", options->explain,
+                   "Also say how each map was answered, and where the time went");
   on_run_remote(command, [options](ApiClient& client) { return query(client, *options); });
 }
 

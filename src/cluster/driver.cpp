@@ -228,6 +228,7 @@ void Driver::end_query(Drive& drive, const Product& product) {
   auto outcome = outcome_of_query(std::max<size_t>(drive.order.layers.size(), 1), product.bytes);
   if (!outcome && !drive.failed_merges.add(outcome.error())) return drive.root.reset();
   if (outcome) add_effort(outcome->document["run"], product.effort, {});
+  if (outcome) outcome->trace = product.effort.trace;
   finish(drive, std::move(outcome));
 }
 
@@ -433,6 +434,7 @@ void Driver::end_pass(Drive& drive, Outcome outcome, const Effort& effort) {
   }
   if (drive.goes_first) outcome_of_first_ = drive.outcome.meters.back();
   add_effort(drive.outcome.document["run"], drive.effort, drive.timeline);
+  drive.outcome.trace = drive.effort.trace;
   finish(drive, std::move(drive.outcome));
 }
 

@@ -33,15 +33,22 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
-                    v.max_stored_bytes, v.submitted_ms, v.form, v.layers, v.derived, v.gives_way);
+                    v.max_stored_bytes, v.submitted_ms, v.form, v.layers, v.derived, v.gives_way,
+                    v.traceparent);
   }
   if constexpr (is_same_v<Plain, OrderedLayer>) return std::tie(v.name, v.regions_key);
   if constexpr (is_same_v<Plain, Derived>) return std::tie(v.kind, v.folder);
+  if constexpr (is_same_v<Plain, Trace>) return std::tie(v.steps, v.routes);
+  if constexpr (is_same_v<Plain, TraceRoute>) return std::tie(v.map_folder, v.route);
+  if constexpr (is_same_v<Plain, TraceStep>) {
+    return std::tie(v.what, v.node, v.start_microseconds, v.length_microseconds, v.reads, v.bytes,
+                    v.repeats);
+  }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
                     v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes, v.reused_cells,
-                    v.store_reads, v.bytes_of_store_reads, v.bad_derived);
+                    v.store_reads, v.bytes_of_store_reads, v.bad_derived, v.trace);
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,

@@ -30,6 +30,17 @@ std::string payer_of(const Order& order) {
   return is_small_query(order) ? order.user + "\nsmall" : order.user;
 }
 
+Result<Product> traced(const std::string& worker, const Order& order,
+                       const std::function<Result<Product>()>& leaf) {
+  if (order.form == OrderForm::job) return leaf();
+  Tracing tracing(worker, order.traceparent);
+  const uint64_t start = wall_clock_microseconds();
+  TRY_ASSIGN(Product product, leaf());
+  tracing.end_step({.what = "task", .start_microseconds = start});
+  product.effort.trace = std::move(tracing.trace);
+  return product;
+}
+
 }  // namespace
 
 void Worker::start_leaf_if_it_may(Held& held) {
@@ -80,7 +91,8 @@ void Worker::run_leaf(Held& held) {
     };
     const StoreWait::Listening listening(&on_wait);
     const WorkingFor working(task->order.job_id);
-    return metered([&] { return compute(*task, *scope, *watch); });
+    return traced(settings_.name, task->order,
+                  [&] { return metered([&] { return compute(*task, *scope, *watch); }); });
   };
   const auto on_end = [this, place, has_run_alone, number, task, watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {

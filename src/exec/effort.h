@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/trace.h"
+
 namespace patchcensus {
 
 // What an answer cost, with all that went into it.
@@ -21,6 +23,7 @@ struct Effort {
   uint64_t store_reads = 0;
   uint64_t bytes_of_store_reads = 0;     // Of any object. `store_bytes` counts only maps' cells.
   std::vector<std::string> bad_derived;  // The folders that note_bad_derived was given.
+  Trace trace;                           // Of a query.
 
   void operator+=(const Effort& other);
 };

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "base/memory_meter.h"
 #include "base/result.h"
+#include "base/trace.h"
 #include "census/layers.h"
 #include "census/region_entries.h"
 #include "grid/rect.h"
@@ -52,6 +53,8 @@ struct Order {
   // Where memory is short, the leads of older jobs go first (cluster/lead_room.h).
   uint64_t submitted_ms = 0;
 
+  std::string traceparent;  // A query's, if its client sent one. Its reads of a bucket carry it.
+
   // A busy driver makes few and large leaves, unless this is set. Workers are not told of it.
   bool needs_usual_leaves = false;
 
@@ -91,6 +94,7 @@ struct Outcome {
   // its entries are those of each layer in turn. A whole query has them as text.
   std::vector<LayerResult> layers;
   std::vector<std::string> entry_texts;
+  Trace trace;              // Of a query.
   bool ends_layer = false;  // With this pass, the document so far is a layer's whole result.
 
   // If set, the job goes on with another pass, which is told this. Every task carries it.

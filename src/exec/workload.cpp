@@ -24,6 +24,7 @@ void Effort::operator+=(const Effort& other) {
   cache_bytes += other.cache_bytes;
   cache_misses += other.cache_misses;
   tiles += other.tiles;
+  trace += other.trace;
   tasks += other.tasks;
   retries += other.retries;
   stored_bytes += other.stored_bytes;

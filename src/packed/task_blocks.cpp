@@ -6,7 +6,7 @@
 #include "base/memo.h"
 #include "base/store_wait.h"
 #include "packed/chores.h"
-#include "packed/round_of_reads.h"
+#include "store/round_of_reads.h"
 
 namespace patchcensus {
 namespace {

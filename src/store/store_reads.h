@@ -8,10 +8,12 @@ namespace patchcensus {
 struct StoreReads {
   uint64_t count = 0;  // Objects and ranges. One that had to be repeated counts once.
   uint64_t bytes = 0;
+  uint64_t repeats = 0;
 
   void operator+=(const StoreReads& other) {
     count += other.count;
     bytes += other.bytes;
+    repeats += other.repeats;
   }
 };
 

@@ -117,6 +117,9 @@ void take_layer(Answers::Gathering& gathering, size_t number,
   gathering.layers[number] = std::move(layer);
   --gathering.layers_left;
   if (is_reused) ++gathering.run["reused_layers"].get_ref<uint64_t&>();
+  if (is_reused)
+    gathering.explanation.add_route(gathering.plan->placing->resolved.maps[number].record.folder,
+                                    "remembered");
 }
 
 std::string landmarks_of(const QueryPiece& piece, const Answers::Gathering* found) {
@@ -169,6 +172,9 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
   std::string landmarks;  // Of each layer, for its order to carry.
   std::string id;         // Empty until its turn.
   bool is_over = false;
+  std::string traceparent;
+  Instant ordered = answers.context_.loop.now();
+  Instant started;
 };
 
 Answers::Answers(Context& context)
@@ -346,6 +352,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
   for (QueryPiece& part : parts) {
     const auto piece = std::make_shared<Piece>(*this, std::move(part), gathering->plan);
     piece->account = gathering->asker.account;
+    piece->traceparent = gathering->traceparent;
     Waiter& waiter = piece->waiters.emplace_back(Waiter{gathering});
     for (size_t number = 0; number < piece->layers.size(); ++number) {
       waiter.layers.emplace_back(number, piece->layers[number]);
@@ -374,6 +381,8 @@ void Answers::start(const std::shared_ptr<Piece>& piece) {
   started_[piece->id] = piece.get();
   order.submitted_ms = context_.surroundings.wall_clock_ms();
   order.user = piece->account;
+  order.traceparent = piece->traceparent;
+  piece->started = context_.loop.now();
   order.urgent = piece->plan->is_small;
   context_.runner.start(order, [this, weak = std::weak_ptr(piece)](Result<Outcome> outcome) {
     const auto same = weak.lock();
@@ -430,6 +439,8 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
     if (!gathering) continue;
     const bool is_reused = &waiter != &piece.waiters.front();
     if (!is_reused) add_effort(gathering->run, effort);
+    gathering->explanation.add_piece(piece.ordered, piece.started, context_.loop.now(),
+                                     outcome.trace);
     for (const auto& [here, there] : waiter.layers) {
       take_layer(*gathering, there, layers[here], is_reused);
     }

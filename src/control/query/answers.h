@@ -12,6 +12,7 @@
 #include "base/memo.h"
 #include "census/whole_layer.h"
 #include "control/context.h"
+#include "control/query/explanation.h"
 #include "control/query/query_plan.h"
 #include "control/query/query_queue.h"
 
@@ -37,6 +38,9 @@ class Answers {
 
     std::shared_ptr<Gathering> landmarks;     // If its layers need any, this comes first.
     std::shared_ptr<const QueryPlan> served;  // In that one: the plan that needs them.
+
+    std::string traceparent;
+    Explanation explanation;
 
     // Whether it is for the same layers, and has not failed.
     [[nodiscard]] bool can_stand_in_for(const Gathering& other) const;

@@ -1,5 +1,8 @@
 #include "control/query/queries.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include "analyses/layer_orders.h"
 #include "base/called_off.h"
 #include "base/working_for.h"
@@ -29,6 +32,10 @@ constexpr Duration length_of_ban = 10min;
 constexpr size_t most_bans_of_others = 1000;
 
 constexpr int most_tries = 3;
+
+constexpr Duration small_is_slow_after = 1s;
+constexpr Duration large_is_slow_after = 10s;
+constexpr Duration log_a_slow_one_every = 1s;
 
 // Whether little is left for this node to compress.
 bool is_mostly_compressed(const WholeLayers& layers) {
@@ -74,6 +81,7 @@ struct Queries::Preparation {
   std::shared_ptr<const Placing> placing;
   std::shared_ptr<const QueryPlan> plan;
   Result<> outcome;
+  Trace trace;
 
   Result<> run(Placer& placer, uint64_t tiny_cells, uint64_t task_bytes) {
     if (!body) {
@@ -108,6 +116,7 @@ struct Queries::Asked : Query {
   std::shared_ptr<const JobBody> body;
   bool has_read_ledger = false;
   Duration waited_for_workers{};
+  Explanation explanation;                          // Of what came before the gathering.
   std::optional<Result<std::string>> early_answer;  // It waits for that read.
 
   // Of the present try.
@@ -116,6 +125,7 @@ struct Queries::Asked : Query {
   std::shared_ptr<Preparation> preparation;
   std::shared_ptr<Pulse> while_wanted;  // Dropping it calls off that preparation, and its sandbox.
   std::shared_ptr<const Placing> placing;
+  Instant begun;
   Instant planned;
   bool awaits_workers = false;
   std::shared_ptr<Answers::Gathering> gathering;
@@ -193,6 +203,7 @@ Result<> Queries::check_is_welcome(const Asked& asked) {
 // Names seldom change, so what has been done with the node's present ones is nearly always right.
 void Queries::on_ledger_read(Asked& asked, const Result<>& read) {
   asked.has_read_ledger = true;
+  asked.explanation.add_own_step("ledger", asked.came, context_.loop.now());
   const auto token =
       read.and_then([&] { return find_token(context_.live(), asked.caller.token_hash); });
   if (!token) return end(asked, fail(token.error()));
@@ -219,6 +230,7 @@ std::function<void()> Queries::way_to_step_aside(const Asked& asked, const Gate:
 void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   ++asked.tries;
   asked.awaits_workers = false;
+  asked.begun = context_.loop.now();
   asked.names = context_.live().names();
   asked.place_while_preparing =
       preparing_.add(asked.caller.user, asked.visitor, context_.loop.now());
@@ -230,11 +242,15 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   asked.while_wanted = {pulse.get(), [pulse](Pulse* same) { same->call_off(); }};
   // A query that is called off must not keep its body in the gate's queue.
   const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_, pulse,
+                        node = context_.settings.node_name, traceparent = asked.traceparent,
                         tiny_cells = context_.settings.tiny_job_cells,
                         task_bytes = context_.settings.memory.task_bytes] {
     const Pulse::Scope watched(pulse.get());
-    if (const auto still = wanted.lock())
+    if (const auto still = wanted.lock()) {
+      Tracing tracing(node, traceparent);
       still->outcome = still->run(*placer, tiny_cells, task_bytes);
+      still->trace = std::move(tracing.trace);
+    }
     return Result<>();
   };
   gate_.offload(asked.user_at_gates(), for_job(asked.name(), prepare),
@@ -248,6 +264,8 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
 void Queries::on_prepared(Asked& asked) {
   const auto done = std::exchange(asked.preparation, nullptr);
   asked.place_while_preparing.reset();
+  asked.explanation.add_own_step("plan", asked.begun, context_.loop.now());
+  asked.explanation.add(done->trace);
   asked.body = done->body;
   asked.placing = done->placing;
   if (!asked.body) return end(asked, fail(done->outcome.error()));
@@ -273,6 +291,7 @@ void Queries::on_prepared(Asked& asked) {
     return Answers::reply_if_over(*earlier);
   }
   asked.planned = context_.loop.now();
+  gathering->traceparent = asked.traceparent;
   asked.gathering = gathering;
   answers_.gather(gathering);
 }
@@ -286,6 +305,7 @@ void Queries::write_answer(Asked& asked) {
     hide_use_of_caches(all.run, asked.body->request);
     all.run.erase("tasks");  // They are fewer once any account has had the landmarks found.
   }
+  if (asked.body->explains) all.run.update(explain(asked, asked.caller.is_admin()));
   if (const auto inputs = asked.placing->inputs(); !inputs.empty()) all.run["inputs"] = inputs;
   const Resolved& resolved = asked.placing->resolved;
   const AnswerForm form{resolved.has_layers,
@@ -304,6 +324,33 @@ void Queries::write_answer(Asked& asked) {
       for_this_try(asked, [this](Asked& same, Result<std::string> answer) {
         conclude(same, std::move(answer));
       }));
+}
+
+Json Queries::explain(const Asked& asked, bool in_full) const {
+  Explanation whole = asked.explanation;
+  if (asked.gathering) whole += asked.gathering->explanation;
+  const auto age = ceil<std::chrono::milliseconds>(context_.loop.now() - asked.came);
+  const Explanation::Start start{asked.came, context_.surroundings.wall_clock_ms() - age.count()};
+  Json routes = Json::array();
+  for (size_t map = 0; asked.placing && map < asked.placing->resolved.maps.size(); ++map)
+    routes.push_back(whole.route_of(asked.placing->resolved.maps[map].record.folder));
+  return {{"query_id", asked.id}, {"routes", routes}, {"timeline", whole.timeline(start, in_full)}};
+}
+
+void Queries::log_if_slow(const Asked& asked, const Result<std::string>& answer) {
+  const Instant now = context_.loop.now();
+  const bool is_large = asked.gathering && !asked.gathering->plan->is_small;
+  if (now - asked.came < (is_large ? large_is_slow_after : small_is_slow_after) ||
+      now < next_slow_one_is_logged_)
+    return;
+  next_slow_one_is_logged_ = now + log_a_slow_one_every;
+  const Json facts = explain(asked, /*in_full=*/true);
+  const auto routes = facts["routes"].get<std::set<std::string>>();
+  spdlog::info("The slow query {}{} of {} {} after {:.3f} s. Routes: {}. Timeline: {}.", asked.id,
+               asked.traceparent.empty() ? "" : " (traceparent " + asked.traceparent + ")",
+               asked.caller.user, answer ? "was answered" : "failed",
+               Seconds(now - asked.came).count(), fmt::join(routes, ", "),
+               timeline_on_one_line(facts["timeline"]));
 }
 
 // A purge can remove a map before this node has heard that it was deleted.
@@ -400,6 +447,7 @@ void Queries::conclude(Asked& asked, Result<std::string> answer) {
 
 // Requires: the caller keeps `asked` alive.
 void Queries::end(Asked& asked, Result<std::string> answer) {
+  log_if_slow(asked, answer);
   asked.gathering.reset();
   unanswered_.erase(asked.number);
   if (const auto token = find_token(context_.live(), asked.caller.token_hash); !token) {

@@ -24,6 +24,7 @@ struct JobBody {
   Json request;           // The body of a job.
   SharedGeoJson geojson;  // Its polygons, if it had them inline.
   SentShapes shapes;
+  bool explains = false;  // Only a query's may ask for that.
 };
 
 struct Query {
@@ -35,6 +36,8 @@ struct Query {
   Duration waited{};  // For the loop's thread, before it was asked.
   bool accepts_zstd =
       false;  // If so, an answer that does not begin with a brace is in zstd frames.
+  std::string id;
+  std::string traceparent;  // As traceparent_below gives it.
 };
 
 class Queries {
@@ -71,6 +74,8 @@ class Queries {
                                                         const Gate::Place& place);
   void on_prepared(Asked& asked);
   void write_answer(Asked& asked);
+  [[nodiscard]] Json explain(const Asked& asked, bool in_full) const;
+  void log_if_slow(const Asked& asked, const Result<std::string>& answer);
   void fail_or_begin_again(Asked& asked, const Error& error);
   [[nodiscard]] bool may_wait_for_workers(const Asked& asked) const;
   void ban(const std::string& name, const Error& error);
@@ -96,6 +101,7 @@ class Queries {
   Backlog preparing_{computing_threads};
   std::map<std::string, Ban> banned_;  // By Asked::name.
   bool is_sweep_due_ = false;
+  Instant next_slow_one_is_logged_ = Instant::min();
   uint64_t asked_so_far_ = 0;
   std::map<uint64_t, std::shared_ptr<Asked>> unanswered_;
 };
