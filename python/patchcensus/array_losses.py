@@ -73,6 +73,8 @@ def is_in_doubt_alone(layer: Any, contents: Contents, mapping: dict[str, Any] | 
         return is_from_a_map or not contents.gap_count
     if _has_outgrown_its_nodata(layer) and (contents.has_two_values or (layer.dtype.kind != "f" and not contents.gap_count)):
         return True
+    if _has_two_values_in_64_bits(layer, contents):
+        return True
     # xarray.where drops the attributes and the CRS, and gives two values in 64 bits.
     is_wide = layer.dtype.itemsize == 8
     if contents.gap_count:
@@ -106,6 +108,17 @@ def _has_outgrown_its_nodata(layer: Any) -> bool:
     """Arithmetic on a comparison gives cells of 64 bits, which no mask makes of a narrower map."""
     declared = np.asarray(layer.attrs.get("_FillValue", layer.dtype.type(0)))
     return declared.dtype.itemsize < layer.dtype.itemsize == 8 and not _has_type_of_a_masked_map(layer)
+
+
+def _has_two_values_in_64_bits(layer: Any, contents: Contents) -> bool:
+    """So has a comparison after arithmetic, even if a clip has widened its no-data value, or a mask has made NaN."""
+    if layer.dtype.itemsize != 8 or not was_once_read(layer) or not contents.has_two_values:
+        return False
+    # A mask widens a map of 32 bits that far, and in an old xarray any map.
+    declared = np.asarray(layer.attrs.get("_FillValue", np.uint8(0)))
+    if declared.dtype.itemsize < 8 and layer.dtype == type(layer)(declared).where(False).dtype:
+        return False
+    return len(contents.classes) == 2 or bool(np.isin(layer.values, contents.nodata).any())
 
 
 def is_in_doubt_beside_file(layer: Any, contents: Contents, file: Any, band: int) -> bool:

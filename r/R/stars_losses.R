@@ -93,10 +93,11 @@ check_stars_left_all_classes <- function(map) {
   }
 }
 
-# A comparison in terra keeps NA, but %in% makes FALSE of it.
+# == keeps NA in terra, but %in% makes FALSE of it. After a mask, nothing tells the two apart.
 check_kept_its_gaps <- function(map) {
-  if (terra::is.bool(map) && terra::global(is.na(map), "sum")[[1]] == 0) {
-    refuse("This map of TRUE and FALSE has no NA, and %in% makes FALSE of no-data; put that back with ",
-           "terra::mask(x, land). To count all its cells, pass as_is = TRUE.")
-  }
+  if (!terra::is.bool(map)) return()
+  gaps <- terra::global(is.na(map), "sum")[[1]]
+  refuse("This map of TRUE and FALSE cannot show whether its no-data survived, since %in% makes FALSE of that; ",
+         "terra::mask(x, land) puts it back. To count ", sprintf("%.0f", terra::ncell(map) - gaps),
+         " cells as they stand, and leave out ", sprintf("%.0f", gaps), ", pass as_is = TRUE.")
 }

@@ -51,7 +51,7 @@ def answers(request, cli, patchcensus_path):
     ours = {"PYTHONPATH": str(Path(patchcensus.__file__).parents[1]), "PATCHCENSUS": str(patchcensus_path)}
 
     def check(steps, expected):
-        script = f"{OPENING}{textwrap.dedent(steps)}\nprint(json.dumps({{each: eval(each) for each in {list(expected)}}}))"
+        script = f"{OPENING}{textwrap.dedent(steps)}\nprint(json.dumps({{each: eval(each) for each in {list(expected)}}}, default=bool))"
         assert json.loads(subprocess.check_output([python, "-c", script], env=os.environ | ours)) == expected
 
     return check
@@ -107,6 +107,59 @@ def test_v801_a_comparison_that_was_turned_into_numbers_needs_a_confirmation(ans
         "hectares(east(opened('two.tif')))": 54,
         "hectares(land.astype(float).where(land != 255))": 60,
         "hectares(land.astype(int))": 60,
+    })
+
+
+def test_so_does_one_that_has_no_narrower_no_data_value(answers):
+    answers("""
+        write("zero.tif", np.where(rows < 40, 0, full), nodata=0)
+        write("two.tif", np.where(rows < 40, 255, np.where(full == 41, 41, 21)))
+        land, zero = opened(masked=True), opened("zero.tif")
+    """, {
+        "hectares(east((land == 41) + 1))": "nodata=",
+        "hectares(east((land == 41) + 1).rio.write_nodata(np.nan).rio.reproject(3035))": "nodata=",
+        "hectares(((zero == 41) * 5).rio.clip(PARK))": "nodata=",
+        "hectares(east(((zero == 41) * 5).rio.clip(PARK)))": "nodata=",
+        "hectares(((zero == 41) * 5).rio.reproject(3035))": "nodata=",
+        "hectares(((opened() == 41) + 1).rio.clip(PARK))": "nodata=",
+        "hectares(east(((land == 41) + 1).where(land.notnull())), nodata='none')": 54,
+        "hectares(east(opened('two.tif', masked=True)))": 54,
+    })
+
+
+def test_what_equals_a_masked_map_is_counted_and_has_a_way_to_keep_its_no_data(answers):
+    """Each pair is the same in its cells, type, attributes, encoding and coordinates, and names no file."""
+    answers("""
+        def facts(array):
+            return [(each.dtype, each.encoding, repr(each.attrs)) for each in (array, *array.coords.values())]
+        def equals_masked(array, cells):
+            write("sound.tif", cells)
+            with xarray.set_options(keep_attrs=True):
+                array, sound = east(array()), east(opened("sound.tif"))
+            is_same = array.identical(sound) and facts(array) == facts(sound) and not array.encoding
+            return is_same and hectares(array) == hectares(sound) == 90
+
+        gaps = (random.random((20, 20)) < 0.4).repeat(5, 0).repeat(5, 1)
+        true = round(0.01 * (~gaps)[:, 10:].sum())
+        nines = np.where(gaps, 9, full)
+        write("holed.tif", np.where(gaps, 255, full))
+        write("hidden.tif", nines)
+        with rasterio.open("hidden.tif", "r+") as file:
+            file.write_mask(~gaps)
+        write("named.tif", nines)
+        names = "<Category/>" * 9 + "<Category>No data</Category>"
+        with open("named.tif.aux.xml", "w") as side:
+            side.write(f'<PAMDataset><PAMRasterBand band="1"><CategoryNames>{names}</CategoryNames></PAMRasterBand></PAMDataset>')
+        land = opened("holed.tif")
+    """, {
+        "equals_masked(lambda: opened('hidden.tif'), nines)": True,
+        "hectares(east(opened('hidden.tif', masked=True))) == true": True,
+        "equals_masked(lambda: opened('named.tif'), nines)": True,
+        "hectares(east(opened('named.tif')), fill=9) == true": True,
+        "equals_masked(lambda: land // 10, land.values // 10)": True,
+        "hectares(east(land // 10), nodata=25) == true": True,
+        "equals_masked(lambda: ((land == 41) + 1).astype('uint8').assign_attrs(land.attrs), (land.values == 41) + 1)": True,
+        "hectares(east(land), reclass='41=2,*=1') == true": True,
     })
 
 

@@ -136,10 +136,10 @@ def test_r_asks_about_no_data_that_became_false_and_a_window_on_two_grids(r_pack
     lost, two_grids, *areas = in_r(f"""
         land <- terra::rast("land.tif")
         forest <- terra::`%in%`(land, 41)
-        area <- function(map) census(map, metrics = "ta")$value
+        area <- function(map, ...) census(map, metrics = "ta", ...)$value
         part <- terra::crop(land, terra::ext({X + 100}, {X + 1000}, {Y - 800}, {Y}))
         list(said(area(forest)), said(census(list("land.tif", part), window = c(0, 0, 9, 9))),
-             area(terra::mask(forest, land)), area(land == 41), area(terra::as.int(forest)))
+             area(terra::mask(forest, land), as_is = TRUE), area(land == 41, as_is = TRUE), area(terra::as.int(forest)))
     """)
     assert "terra::mask" in lost and "whose grid differs" in two_grids
     assert areas == [75, 75, 100]
