@@ -41,14 +41,6 @@ A pending job of 0.4.0 keeps the meaning that 0.4.0 documented. So a pending cor
 | Fill | Padding that regions leave out, and the exemptions for drawings and small maps | The excuse for any class of a product. Only water has it now. |
 | Units | All seven. A declared unit is believed, so kilometres under a CRS in metres are counted as metres. | None |
 
-These stay silent, since each equals an object that must be counted:
-
-- `(land // 10).where(park)` without `masked=True`. The rule for fill asks about its 25 if that lies round the land, but not if it is scattered.
-- `((land == 41) + 1).where(park)` with `masked=True`. It equals a masked map of two classes in 64 bits.
-- A masked array whose file had a mask band, or a side file with a class "No data".
-- `(land == 41) * 5` of a map whose no-data is 0, after `rio.clip` or `rio.reproject`. Those give the no-data value the new type, so class 0 is left out, with a warning.
-- In terra, a result of `%in%` that was masked or turned into numbers. It equals `land == 41`.
-
 We first meant to ask about every array that is wider than its no-data value. That would refuse `land.astype(float).where(land != 255)`, so floats are asked about only if they hold two values.
 
 ## Fill on other maps
@@ -71,9 +63,23 @@ Four of the other five misses have codes such as 10, 20 and 30, which fit a prod
 |---|---|---|
 | Classes | 600 random pairs of imports, of four types, from files, folders, VRTs, second imports and corrections, against NumPy | No wrong pair and no wrong count. Of the last 300, 4 were refused needlessly. With `--fill none` an import may record no values. |
 | Classes on a cluster | Eight pairs as a change, and as a trend of a job and of a query; seven masks | All right or refused, against NumPy and SciPy |
-| Python | 22 computations, each followed by six steps, masked or not | V801, and the list above |
-| R | 64 objects of terra and stars | The list above |
-| Units | About 50 declarations, and seven jobs in four spellings of one cell size | V802. A map without a CRS whose latitudes are its x and whose longitudes pass 90 is taken in metres, with a warning. |
-| netCDF, Zarr and text | About 45 files | V803, V804 and V808. A Zarr array's `valid_range` is not applied. |
+| Python | 22 computations, each followed by six steps, masked or not | V801, and the table below |
+| R | 64 objects of terra and stars | The table below |
+| Units | About 50 declarations, and seven jobs in four spellings of one cell size | V802. Latitudes as x, which are below. |
+| netCDF, Zarr and text | About 45 files | V803, V804 and V808. Zarr's `valid_range`, which is below. |
 | STAC, and `import --from` | Eight collections; overlapping sparse tiles | V805 and V806 |
 | Signing out | A duplicated tab that was away, a remembered token, no network, and a restarted browser | No tab came back, and none sent the token. |
+
+## What was left silent
+
+The reading left these without a test. Each is now mended, or has a test that shows it to equal an input that must be counted.
+
+| Input | Now | Why |
+|---|---|---|
+| A Zarr array's `valid_range`, `valid_min` or `valid_max` | Applied | GDAL does not apply it, so a warp that shows such cells is refused. So are signed cells under `_Unsigned`: GDAL widens the bytes with their sign, and the range would have dropped them. |
+| Bilinear classes under `41..43` | Refused, where a row slopes by fractions between two level whole numbers | Refusing every fraction is simpler, but would refuse `0..500` on any model of heights, which 0.4.0 documents. Tree cover that was resampled has such slopes too, and needs `30..<101`. |
+| No CRS, latitudes as x, and longitudes beyond 90 | No hectares until the unit is declared | The rule now tries both orders. |
+| `((land == 41) + 1).where(park)` with `masked=True`; `(land == 41) * 5` after `rio.clip` | Asked about | Both have two values in 64 bits. The price is a question about a masked map of two classes whose file has 32 bits or more. |
+| terra's `%in%`, masked | Asked about | It equals `land == 41`, but the rule asks about a comparison. So every logical map needs `as_is`, which is also the shorter rule. |
+| `.where()` of an array whose file had a mask band, or a side file with "No data" | Counted | We hoped that its file could show it. But `.where()` leaves no file's name in the array or its coordinates, in either xarray. |
+| `(land // 10).where(park)`; a comparison in bytes, masked; `%in%` as numbers | Counted | Each equals a masked map with those classes. |

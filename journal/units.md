@@ -35,7 +35,7 @@ The command is now given only where sizes are left empty, and says what it costs
 
 | Case | Was | Now |
 |---|---|---|
-| U201: classes resampled bilinearly, under groups | 34% forest for 64%, since `*` took every fraction | Refused, if the rules name only single codes. Rules with a range may be for amounts, so `41..43` still passes. |
+| U201: classes resampled bilinearly, under groups | 34% forest for 64%, since `*` took every fraction | Refused, if the rules name only single codes. Under a range, [only a slope between two level whole numbers](second-reading-0.5.md#what-was-left-silent) is. |
 | U204: the attribute `nodata` | Gaps were class 0 | It is read as `missing_value` is. GDAL shows a Zarr array's attributes on the dataset, so `missing_value` had been missed there too. |
 | U205: Zarr's default fill value | Class 0 was dropped | A question, if a cell holds 0. A warning would have left the wrong number. |
 | U215: `*` or `nan` in a text grid | Class 0. A header with `null: *` also dropped the true zeros. | Refused. Reading the words would need a parser of our own beside GDAL's. |

@@ -11,6 +11,7 @@
 #include "raster/blocks.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/crs/georeference.h"
+#include "raster/mixed_classes.h"
 #include "raster/source_limits.h"
 #include "raster/stated_length.h"
 #include "raster/whole_file.h"
@@ -86,6 +87,7 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   TRY(check_block_sizes(reader.band_, options, name));
   TRY(check_file_is_whole(reader.dataset()));
   if (listed == nullptr) TRY(check_thresholds(reader.band_, options, name));
+  TRY(check_sign_of_zarr(reader.band_, name));
   if (options.nodata != no_data) reader.valid_ = valid_range_of(reader.band_);
   if (reader.has_wide_values() && options.reclass.applies_on_reading()) {
     const bool has_floats = GDAL(GDALGetRasterDataType)(reader.band_) == GDT_Float32;
@@ -97,6 +99,7 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   // Rules for single codes show that the map is one of classes, and a fraction is a mix of some.
   reader.refuses_fractions_ =
       options.reclass.ranges.empty() && !options.reclass.singles.empty() && !options.holds_amounts;
+  reader.refuses_slopes_ = may_list_classes(options.reclass) && !options.holds_amounts;
   reader.on_values_ = options.on_values;
   reader.hides_negatives_ = options.fill.has_negatives;
   // This makes GDAL list a GeoTIFF's folder, which it must do before it first looks for a mask. It
@@ -276,8 +279,14 @@ void BandReader::name_bytes(Palette& palette) const {
 
 Result<> BandReader::encode(Cells& cells) const {
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band_);
-  if (type == GDT_Float32) return encode_as<float>(cells);
-  if (type == GDT_Float64) return encode_as<double>(cells);
+  if (type == GDT_Float32) {
+    TRY(check_is_unmixed<float>(cells.rect()));
+    return encode_as<float>(cells);
+  }
+  if (type == GDT_Float64) {
+    TRY(check_is_unmixed<double>(cells.rect()));
+    return encode_as<double>(cells);
+  }
   switch (value_bytes_of(band_)) {
     case 1:
       return signed_ ? encode_as<int8_t>(cells) : encode_as<uint8_t>(cells);
@@ -312,6 +321,36 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
 
+template <class Value>
+bool BandReader::is_no_data_value(double value) const {
+  return (hides_negatives_ && value < 0) || valid_.excludes(value) ||
+         std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
+}
+
+template <class Value>
+Result<> BandReader::check_is_unmixed(const Rect& rect) const {
+  if (!refuses_slopes_) return {};
+  const auto cols = static_cast<size_t>(rect.cols);
+  for (size_t start = 0; start < static_cast<size_t>(rect.cell_count()); start += cols) {
+    const std::span row(reinterpret_cast<const Value*>(stored_values.data()) + start, cols);
+    const auto has_data = [&](size_t i) {
+      return (validity.empty() || validity[start + i] != 0) && !is_no_data_value<Value>(row[i]);
+    };
+    const auto target = [&](size_t i) { return reclass_.target_of(row[i]); };
+    const auto col = find_slope(row, [&](size_t first, size_t fraction, size_t last) {
+      return has_data(first) && has_data(fraction) && has_data(last) &&
+             (target(fraction) != target(first) || target(fraction) != target(last));
+    });
+    if (!col) continue;
+    return fail(Problem::bad_input,
+                "{} holds {} at row {}, column {}, on a slope between two whole numbers, as if "
+                "classes had been resampled by averaging; resample them by nearest neighbour, or "
+                "if the values are amounts, write a range without its upper end, as in 30..<101.",
+                name_, row[*col], rect.row + start / cols, rect.col + *col);
+  }
+  return {};
+}
+
 // Byte 0 is no-data, and the others go to the codes in the order in which they are met.
 template <class Value, bool Reclasses>
 Result<> BandReader::encode_as(Cells& cells) const {
@@ -320,10 +359,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
   const uint8_t* valid = validity.empty() ? nullptr : validity.data();
   // Only a value that is new to the palette, or no class at all, is looked up among those that
   // mean no-data. The latest that was found there is compared first.
-  const auto means_no_data = [&](double value) {
-    return (hides_negatives_ && value < 0) || valid_.excludes(value) ||
-           std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
-  };
+  const auto means_no_data = [&](double value) { return is_no_data_value<Value>(value); };
   auto nodata = std::is_integral_v<Number<Value>> ? std::numeric_limits<Number<Value>>::max()
                                                   : std::numeric_limits<Number<Value>>::quiet_NaN();
   std::vector<uint8_t> byte_of_code(no_data - background_code);

@@ -63,6 +63,10 @@ class BandReader {
   [[nodiscard]] bool read_validity(const Rect& rect);
   [[nodiscard]] Result<> read_stored(const Rect& rect, uint8_t* values, const ReadChecks& checks);
   [[nodiscard]] Result<> encode(Cells& cells) const;
+  template <class Value>
+  [[nodiscard]] bool is_no_data_value(double value) const;
+  template <class Value>
+  [[nodiscard]] Result<> check_is_unmixed(const Rect& rect) const;
   template <class Value, bool Reclasses = false>
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
   template <class Value>
@@ -80,6 +84,7 @@ class BandReader {
   bool signed_ = false;
   bool is_nodata_stated_ = false;
   bool refuses_fractions_ = false;
+  bool refuses_slopes_ = false;  // See mixed_classes.h.
   bool hides_negatives_ = false;
   std::vector<double> nodata_;
   ValidRange valid_;

@@ -64,7 +64,8 @@ std::string copy_command(GDALRasterBandH band, Values values, std::string_view f
   if (values == Values::real || !conditions.empty()) {
     command += value_bytes_of(band) > 2 ? " -ot Float64" : " -ot Float32";
   }
-  if (is_misread_by_gdal(band) || valid_range_of(band) != ValidRange()) {
+  const bool is_from_netcdf = driver_of(GDAL(GDALGetBandDataset)(band)) == "netCDF";
+  if (is_misread_by_gdal(band) || (is_from_netcdf && valid_range_of(band) != ValidRange())) {
     command += fmt::format(" -oo {}", without_valid_range[0]);
   }
   command += fmt::format(" {} {}", shell_word(from), to);

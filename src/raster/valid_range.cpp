@@ -13,13 +13,17 @@ bool is_netcdf(GDALRasterBandH band) {
   return driver_of(GDAL(GDALGetBandDataset)(band)) == "netCDF";
 }
 
+bool is_zarr(GDALRasterBandH band) {
+  return driver_of(GDAL(GDALGetBandDataset)(band)) == "Zarr";
+}
+
 bool has_whole_numbers(GDALRasterBandH band) {
   return GDAL(GDALDataTypeIsInteger)(GDAL(GDALGetRasterDataType)(band)) != 0;
 }
 
 ValidRange stated_range_of(GDALRasterBandH band) {
   ValidRange range;
-  if (!is_netcdf(band)) return range;
+  if (!is_netcdf(band) && !is_zarr(band)) return range;
   if (const auto ends = numbers_in(band, "valid_range"); ends.size() == 2) {
     return {ends[0], ends[1]};
   }
@@ -58,6 +62,7 @@ bool has_range_in_real_units(GDALRasterBandH band) {
 
 Dataset with_stored_values(Dataset dataset) {
   if (!dataset || GDAL(GDALGetRasterCount)(dataset.get()) == 0 ||
+      driver_of(dataset.get()) != "netCDF" ||
       stated_range_of(GDAL(GDALGetRasterBand)(dataset.get(), 1)) == ValidRange()) {
     return dataset;
   }
@@ -100,13 +105,33 @@ double with_declared_sign(double value, GDALRasterBandH band) {
   return value < 0 && value >= -period / 2 && is_declared_unsigned(band) ? value + period : value;
 }
 
+Result<> check_sign_of_zarr(GDALRasterBandH band, const std::string& name) {
+  if (!is_zarr(band) || !has_whole_numbers(band) || !is_signed_for_gdal(band) ||
+      in_lower_case(attribute_of(band, "_Unsigned")) != "true") {
+    return {};
+  }
+  return fail(
+      Problem::bad_input,
+      "{} has signed cells that its _Unsigned calls unsigned, which GDAL does not heed in "
+      "Zarr; write it again with an unsigned type, or open it with xarray and pass the array.",
+      name);
+}
+
+bool is_range_applied_by_gdal(GDALRasterBandH band) {
+  const auto [least, greatest] = valid_range_of(band);
+  return is_zarr(band) ? std::isinf(least) && std::isinf(greatest)
+                       : std::isinf(least) == std::isinf(greatest);
+}
+
 bool is_misread_by_gdal(GDALRasterBandH band) {
+  if (!is_netcdf(band)) return false;
   return has_range_in_real_units(band) ||
          (is_declared_unsigned(band) && value_bytes_of(band) == 1 &&
           stated_range_of(band) != ValidRange());
 }
 
 Result<> check_gdal_reads_rightly(GDALRasterBandH band, const std::string& name) {
+  if (is_zarr(band)) return check_sign_of_zarr(band, name);
   const bool mistakes_sign = is_declared_unsigned(band) && is_signed_for_gdal(band);
   const auto [least, greatest] = stated_range_of(band);
   if (!mistakes_sign && !(std::isfinite(greatest - least) && has_range_in_real_units(band)))

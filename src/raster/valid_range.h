@@ -1,8 +1,8 @@
-// What a netCDF variable says about its own values: their sign, and which of them are valid.
+// What a netCDF or Zarr variable says about its own values: their sign, and which are valid.
 //
 // GDAL applies the valid range before it looks at `_Unsigned`, and then finds every cell of a map
 // with classes above 127 invalid. It also overlooks a lone `valid_min` or `valid_max`. So we have
-// GDAL read the values as they are stored, and apply both ourselves.
+// GDAL read the values as they are stored, and apply both ourselves. In Zarr it heeds neither.
 #pragma once
 
 #include <cmath>
@@ -26,7 +26,7 @@ inline constexpr const char* without_valid_range[] = {"HONOUR_VALID_RANGE=NO", n
 // Opens it again with those, if it has a valid range.
 [[nodiscard]] Dataset with_stored_values(Dataset dataset);
 
-// In stored values. It holds all of them, unless the band is a netCDF variable.
+// In stored values. It holds all of them, unless the band is of netCDF or Zarr.
 [[nodiscard]] ValidRange valid_range_of(GDALRasterBandH band);
 
 // By `_Unsigned`, or for bytes by a valid range that goes beyond 127.
@@ -34,6 +34,12 @@ inline constexpr const char* without_valid_range[] = {"HONOUR_VALID_RANGE=NO", n
 
 // What an attribute's value means in such a band's cells: 255 for -1. Otherwise it stays.
 [[nodiscard]] double with_declared_sign(double value, GDALRasterBandH band);
+
+// Fails for signed cells under `_Unsigned`, since GDAL widens such bytes as if they were signed.
+[[nodiscard]] Result<> check_sign_of_zarr(GDALRasterBandH band, const std::string& name);
+
+// False if GDAL would show a cell that lies outside the valid range.
+[[nodiscard]] bool is_range_applied_by_gdal(GDALRasterBandH band);
 
 // Whether GDAL's tools may lose valid cells, unless they open the file `without_valid_range`.
 [[nodiscard]] bool is_misread_by_gdal(GDALRasterBandH band);

@@ -53,6 +53,7 @@ def zarr(cells, fill_value=None, **attributes):
 
 @pytest.mark.parametrize("rules", [
     ["--group", "forest=41,42,43", "--group", "other=*"], ["--group", "forest=41,42,43"], ["--reclass", "41=1,42=1,43=1,*=2"],
+    ["--group", "forest=41..43", "--group", "other=*"], ["--group", "forest=41..43"], ["--reclass", "..40=2,41..43=1,44..=2"],
 ])  # fmt: skip
 def test_u201_a_map_that_was_resampled_by_averaging_is_not_grouped_by_its_codes(cli, rules):
     cells = squares([11, 21, 41, 42, 43, 81], 120)
@@ -65,6 +66,23 @@ def test_u201_a_map_that_was_resampled_by_averaging_is_not_grouped_by_its_codes(
     for words in ["run", "bilinear.tif"], ["run", "bilinear.vrt"], ["import", "bilinear.tif", "--to", "imported"]:
         assert "resampled" in cli.refusal(*words, *rules)
     assert "resampled" in cli.refusal("run", "near.tif", "--mask", "bilinear.tif:41,42,43")
+    assert "resampled" in cli.refusal("run", "near.tif", "--mask", "bilinear.tif:41..43")
+
+
+def test_amounts_that_were_resampled_pass_a_range_that_cannot_be_a_list_of_classes(cli):
+    save("source.tif", squares([0, 20, 55, 100], 120))
+    warped = gdal.Warp("cover.tif", "source.tif", options="-te 4000010 2996420 4003580 2999990 -tr 30 30 -r bilinear -ot Float32")
+    cover, warped = warped.ReadAsArray(), None
+    assert "30..<101" in cli.refusal("run", "cover.tif", "--reclass", "30..100=1,*=2")
+    for rule in "30..<101", "30..", "30..100.5":
+        assert cells_of(cli.census("cover.tif", "--reclass", f"{rule}=1,*=2")) == counts(np.where(cover >= 30, 1, 2))
+
+
+def test_other_amounts_pass_any_range(cli):
+    heights = np.random.default_rng(1).uniform(-300, 900, (100, 100)).clip(0).astype("float32")
+    for amounts in heights, squares([0, 12.5, 250, 600], dtype=np.float32):
+        found = cli.census(save("amounts.tif", amounts), "--reclass", "0..500=1,*=2", "--fill", "none")
+        assert cells_of(found) == counts(np.where(amounts <= 500, 1, 2))
 
 
 def test_fractions_still_pass_ranges_and_a_mask_that_names_no_class(cli):
@@ -108,6 +126,32 @@ def test_v808_nor_does_it_let_the_default_fill_value_take_class_0(cli):
 def test_a_fill_value_of_0_needs_no_answer_if_no_cell_holds_it_or_an_attribute_confirms_it(cli, codes, attributes):
     cells = squares(codes)
     assert cells_of(cli.census(zarr(cells, fill_value=0, **attributes))) == counts(cells[cells != 0])
+
+
+@pytest.mark.parametrize("dtype", [np.uint8, np.int16, np.float32])
+@pytest.mark.parametrize(("limits", "valid"), [
+    ({"valid_range": [2, 5]}, [2, 5]), ({"valid_min": 2, "valid_max": 5}, [2, 5]), ({"valid_min": 2}, [2, 5, 7]), ({"valid_max": 5}, [1, 2, 5]),
+])  # fmt: skip
+def test_cells_outside_a_zarr_arrays_valid_range_are_no_data(cli, dtype, limits, valid):
+    cells = squares([1, 2, 5, 7], dtype=dtype)
+    path = zarr(cells, **limits)
+    gdal.BuildVRT("list.vrt", [path]).FlushCache()
+    for name in path, "list.vrt":
+        assert cells_of(cli.census(name)) == counts(cells[np.isin(cells, valid)])
+    assert cells_of(cli.census(path, "--nodata", "none")) == counts(cells)
+    gdal.Warp("warp.vrt", path, format="VRT", xRes=60, yRes=60, dstNodata=99, srcSRS="EPSG:3035", dstSRS="EPSG:3035").FlushCache()
+    for name in "warp.vrt", f"DERIVED_SUBDATASET:AMPLITUDE:{path}":
+        assert "valid range" in cli.refusal("run", name)
+
+
+def test_a_zarr_arrays_valid_range_may_be_in_real_units(cli):
+    cells = squares([10, 20, 50, 70], dtype=np.int16)
+    assert cells_of(cli.census(zarr(cells, scale_factor=0.01, valid_range=[0.15, 0.55]))) == counts(cells[np.isin(cells, [20, 50])])
+
+
+def test_a_zarr_array_whose_signed_bytes_mean_unsigned_ones_is_refused(cli):
+    cells = squares([10, 190, 210]).view("int8")
+    assert "_Unsigned" in cli.refusal("run", zarr(cells, _Unsigned="true", valid_range=[1, 220]))
 
 
 GRASS = "north: 5800000\nsouth: 5797000\neast: 503000\nwest: 500000\nrows: 100\ncols: 100\n"

@@ -93,7 +93,7 @@ def test_what_may_be_degrees_gets_no_areas(cli, kind):
 
 
 @pytest.mark.parametrize("cell, at, words", [(1, (0, 40), ["--map-units"]), (1, (0, 0), ["--map-units"]),
-                                             (30, (10, 80), ["--map-units"]), (1, (0, 100), []), (0.5, (5e5, 4e6), [])])
+                                             (30, (10, 80), ["--map-units"]), (1, (100, 100), []), (0.5, (5e5, 4e6), [])])
 def test_a_small_map_without_a_crs_is_in_metres_if_it_cannot_be_in_degrees_or_that_is_declared(cli, cell, at, words):
     cells = CELLS[:3, :3] if cell == 30 else CELLS
     result = cli.census(save("map.tif", cells, epsg=None, cell=(cell, cell), at=at), *words)

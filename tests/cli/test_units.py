@@ -63,6 +63,14 @@ def test_k118_what_could_be_degrees_has_hectares_only_once_its_unit_is_declared(
         assert hectares(cli.census(path, "--map-units", verb=verb)) == pytest.approx(0.36)
 
 
+@pytest.mark.parametrize("at", [(-45, 150), (-20, -100), (20, 300)])
+def test_so_it_is_if_the_latitudes_may_be_its_x(cli, at):
+    path = bare(side=0.5, at=at)
+    assert hectares(cli.census(path)) is None
+    assert hectares(cli.census(path, "--map-units")) == pytest.approx(0.09)
+    assert hectares(cli.census(bare("beyond.tif", 0.5, (100, at[1])))) == pytest.approx(0.09)
+
+
 @pytest.mark.parametrize("crs", ["4326", "epsg:4326", "+proj=longlat +datum=WGS84", CRS(4326).to_wkt()], ids=["number", "code", "proj", "wkt"])
 def test_a_crs_may_be_spelled_in_several_ways(cli, crs):
     assert hectares(cli.census(bare(), "--crs", crs)) == hectares(cli.census("map.tif", "--crs", "EPSG:4326"))

@@ -16,7 +16,7 @@ struct ListedMap {
 
 struct CatalogueOptions {
   std::string asset;         // If the items have several that could be the map.
-  bool takes_items = true;   // If not, a collection of items is left to vrt/other_mosaics.h.
+  bool takes_items = true;   // If not, items that GDAL can place are left to vrt/other_mosaics.h.
   bool is_expected = false;  // Otherwise only what is named like a catalogue is looked into.
 };
 

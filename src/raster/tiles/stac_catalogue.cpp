@@ -10,6 +10,7 @@
 #include "net/url.h"
 #include "raster/legend_file.h"
 #include "raster/tiles/tile_listing.h"
+#include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
 
 namespace patchcensus {
@@ -195,6 +196,14 @@ Result<std::vector<ListedMap>> maps_of(const std::vector<Document>& items,
   return maps;
 }
 
+// As for items that GDAL places, so their last days and their years count too.
+Result<> check_items_are_of_one_date(const std::vector<Document>& items,
+                                     const std::string& source) {
+  Json all;
+  for (const Document& item : items) all["features"].push_back(item.json);
+  return check_one_date(dates_of_items(all.dump(), {}, ""), without_secrets(source));
+}
+
 }  // namespace
 
 Result<std::vector<ListedMap>> read_stac(const std::string& source,
@@ -204,10 +213,15 @@ Result<std::vector<ListedMap>> read_stac(const std::string& source,
     return fail(text.error());
   Json root = parse_items(text.value_or(""));
   const bool holds_items = text_at(root, {"type"}) == "FeatureCollection";
-  if (holds_items ? !options.takes_items
+  // GDAL places items only by their projection's fields. Without those, the tiles place themselves.
+  const bool is_unplaced = holds_items && !options.takes_items &&
+                           !at(root, {"features", "assets"}).is_null() &&
+                           text->find("\"proj:transform\"") == std::string::npos;
+  if (holds_items ? !options.takes_items && !is_unplaced
                   : !root.contains("stac_version") || root.contains("asset_templates"))
     return {};
   TRY_ASSIGN(const auto items, items_below({source, nullptr, std::move(root)}));
+  if (is_unplaced) TRY(check_items_are_of_one_date(items, source));
   if (!items.empty()) return maps_of(items, options.asset);
   return fail(Problem::bad_input, "{} leads to no STAC items; check the address or the search.",
               without_secrets(source));

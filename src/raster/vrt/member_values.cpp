@@ -157,14 +157,14 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   const std::string name = shown_name_of(member.path);
   TRY(check_gdal_reads_rightly(band, name));
   const ValidRange valid = valid_range_of(band);
-  const bool has_one_limit = std::isinf(valid.least) != std::isinf(valid.greatest);
+  const bool shows_invalid = !is_range_applied_by_gdal(band);
   const bool wraps = has_signed_bytes(band);
   const bool fits = wraps ? into.least == 0 && into.greatest == INT8_MAX
                           : into.least <= limit_of(type, -1) && limit_of(type, 1) <= into.greatest;
   const std::optional<double> invalid = stand_in_for_invalid(band);
   std::optional<double> exposed;
   if (into.exposes_nodata) exposed = member.hidden ? member.hidden : nodata_of(band);
-  if (!invalid && !exposed && !has_one_limit &&
+  if (!invalid && !exposed && !shows_invalid &&
       (!into.keeps_values || (fits && !into.hides && !into.changes)))
     return {};
   if (invalid) GDAL(GDALSetRasterNoDataValue)(band, *invalid);  // Only in memory.
@@ -174,7 +174,7 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   GDALRasterBandH mask = member.uses_mask && !invalid ? mask_of(band) : nullptr;
   bool is_clean = false;
   const auto may_show_invalid = [&] {
-    is_clean = is_clean || (!into.warp.empty() && !(wraps && has_one_limit) &&
+    is_clean = is_clean || (!into.warp.empty() && !(wraps && shows_invalid) &&
                             shows_only_valid_cells(into.warp, band));
     return !is_clean;
   };
@@ -187,12 +187,13 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
                   "make the VRT again.",
                   name);
     }
-    if (has_one_limit && valid.excludes(value) && !is_same_value(read, nodata_of(band)) &&
+    if (shows_invalid && valid.excludes(value) && !is_same_value(read, nodata_of(band)) &&
         may_show_invalid()) {
-      return fail(Problem::bad_input,
-                  "{} holds {}, which is outside its valid range, but GDAL shows it in its VRT; "
-                  "name that file in place of the VRT, or give it both valid_min and valid_max.",
-                  name, value);
+      return fail(
+          Problem::bad_input,
+          "{} holds {}, which is outside its valid range, but GDAL shows it in its VRT; "
+          "name that file in place of the VRT, or in netCDF give it both valid_min and valid_max.",
+          name, value);
     }
     if (is_same_value(read, exposed)) return fail(exposed_nodata(member));
     if (value == invalid || !into.keeps_values || is_same_value(read, member.hidden)) return {};

@@ -84,6 +84,15 @@ std::set<std::string> dates_of_items(const std::string& collection,
   return std::ranges::max(dates, {}, [](const auto& each) { return each.size(); });
 }
 
+Result<> check_one_date(const std::set<std::string>& dates, std::string_view name) {
+  if (dates.size() < 2) return {};
+  return fail(Problem::bad_input,
+              "The items of {} have {} dates, from {} to {}, and so are not one map; import them "
+              "with --to 'map_*' for a map of each, or to join them all the same, list their "
+              "files with gdalbuildvrt.",
+              name, dates.size(), *dates.begin(), *dates.rbegin());
+}
+
 std::string moved_apart(const std::string& collection, const std::set<std::string>& skipped,
                         size_t tiles_found) {
   Json root = parse_items(collection);

@@ -5,6 +5,8 @@
 #include <set>
 #include <string>
 
+#include "base/result.h"
+
 namespace patchcensus {
 
 // Why the first such item of `collection`, which is JSON, is left out. Empty if there is none.
@@ -17,6 +19,8 @@ namespace patchcensus {
 [[nodiscard]] std::set<std::string> dates_of_items(const std::string& collection,
                                                    const std::set<std::string>& skipped,
                                                    std::string filters);
+
+[[nodiscard]] Result<> check_one_date(const std::set<std::string>& dates, std::string_view name);
 
 // Older versions of GDAL drop an item that newer ones cover, even if those have cells of no-data.
 // So this gives the same items in places where none covers another, for GDAL to list their tiles.
