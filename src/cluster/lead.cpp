@@ -140,21 +140,32 @@ void Lead::start(std::shared_ptr<const TaskScope> scope) {
   persist(/*answer_bytes=*/0,
           [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
            scope = scope_]() -> Result<Layout> {
-            TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
-            const WorkArea work_area = workload->work_area(plan);
-            const Plan cuts(work_area, plan);
-            auto parts =
-                cuts.parts_of(branch && branch->leaves != all_leaves ? *branch : cuts.root());
-            TRY(workload->prepare(parts));
-            TRY_ASSIGN(auto attachments, workload->attachments(parts));
-            attachments.resize(parts.size());
-            auto early = workload->merge_early(parts);
-            TRY_ASSIGN(auto idle, answers_of_idle_parts(*workload, parts, work_area.bounds));
-            return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
-                          std::move(attachments), work_area.needs_cache, std::move(early),
-                          /*passes_on=*/false,    std::move(idle)};
+            Layout layout;
+            const auto step = [&]() -> Result<Product> {
+              TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
+              TRY_ASSIGN(layout, lay_out(std::move(workload), plan, branch));
+              return Product{};
+            };
+            TRY_ASSIGN(Product cost, metered(step));
+            layout.effort = std::move(cost.effort);
+            return layout;
           },
           [this](Layout layout) { publish_parts(std::move(layout)); });
+}
+
+Result<Lead::Layout> Lead::lay_out(std::shared_ptr<const Workload> workload,
+                                   const PlanSettings& plan, const std::optional<Branch>& branch) {
+  const WorkArea work_area = workload->work_area(plan);
+  const Plan cuts(work_area, plan);
+  auto parts = cuts.parts_of(branch && branch->leaves != all_leaves ? *branch : cuts.root());
+  TRY(workload->prepare(parts));
+  TRY_ASSIGN(auto attachments, workload->attachments(parts));
+  attachments.resize(parts.size());
+  auto early = workload->merge_early(parts);
+  TRY_ASSIGN(auto idle, answers_of_idle_parts(*workload, parts, work_area.bounds));
+  return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
+                std::move(attachments), work_area.needs_cache, std::move(early),
+                /*passes_on=*/false,    std::move(idle)};
 }
 
 void Lead::publish_parts(Layout layout) {
@@ -373,6 +384,7 @@ void Lead::combine() {
 }
 
 void Lead::on_merged(Product product) {
+  product.effort += layout_.effort;
   if (!branch_ || branch_->leaves != all_leaves) return finish(std::move(product));
   const auto merged = std::make_shared<const Product>(std::move(product));
   const auto conclude = [workload = layout_.workload, merged,

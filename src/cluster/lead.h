@@ -119,6 +119,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
     std::shared_ptr<EarlyMerge> early;           // May be null.
     bool passes_on = false;                      // Its one part's answer is its own.
     std::map<size_t, std::string> idle_answers;  // By part. Those need no task.
+    Effort effort;                               // Of finding all this.
   };
 
   template <class Work, class Then>
@@ -127,6 +128,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void persist(uint64_t answer_bytes, const Work& work, const Then& then, uint32_t tries = 1,
                const FailureCount& failures = {});
   [[nodiscard]] bool hand_over_query();
+  [[nodiscard]] static Result<Layout> lay_out(std::shared_ptr<const Workload> workload,
+                                              const PlanSettings& plan,
+                                              const std::optional<Branch>& branch);
   void publish_parts(Layout layout);
   void tick();
   void review(uint32_t part, Instant now, Duration lag);

@@ -23,14 +23,21 @@ bool HeldLeaves::has_room_for(Lane lane, uint32_t flow, bool urgent) const {
 // as long. The leaves of large queries are short, so they do not crowd the cores even without
 // those.
 bool has_turn(const Order& order, const std::list<Order>& running, uint32_t cores) {
-  const size_t own = std::ranges::count(running, order.user, &Order::user);
-  const size_t alike = std::ranges::count_if(running, [&](const Order& other) {
-    return other.user == order.user && other.urgent == order.urgent;
-  });
+  if (order.gives_way) return running.size() < cores;
+  size_t all = 0;
+  size_t own = 0;
+  size_t alike = 0;
+  size_t ordinary = 0;
+  for (const Order& other : running) {
+    if (other.gives_way) continue;
+    ++all;
+    own += other.user == order.user ? 1 : 0;
+    alike += other.user == order.user && other.urgent == order.urgent ? 1 : 0;
+    ordinary += other.urgent ? 0 : 1;
+  }
   if (!order.urgent && own >= cores && 4 * alike >= cores) return false;
-  const size_t ordinary = std::ranges::count(running, false, &Order::urgent);
-  const bool yields = ordinary < running.size() || order.form != OrderForm::job;
-  if (!order.urgent && yields && running.size() >= cores && 4 * ordinary >= cores && alike > 0) {
+  const bool yields = ordinary < all || order.form != OrderForm::job;
+  if (!order.urgent && yields && all >= cores && 4 * ordinary >= cores && alike > 0) {
     return false;
   }
   // On a cold cache, the leaves of a portal's large queries would keep out its small ones.

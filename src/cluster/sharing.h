@@ -7,6 +7,9 @@
 //     For a thread        Other users' leaves start beside those that fill the cores.
 //     For the processor   A user who has lately computed much runs at a low priority
 //                         (net/time_account.h).
+//
+// A leaf whose order gives way starts only on a core that no other wants. It runs at a low
+// priority, and the others start as if it were not there.
 #pragma once
 
 #include <list>

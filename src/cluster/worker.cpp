@@ -238,19 +238,22 @@ void Worker::carry_on() {
   forget_stopped_jobs();
   resume_leads();
   held_.remove_if([this](const Held& held) { return gives_back_for_hung_reads(held); });
-  for (Held& held : held_) {
-    if (held.watch || held.lead || !held.may_start || held.task.lacks_body) continue;
-    if (!write_check_.lets_start(held.task.order)) continue;
-    if (held.task.branch.is_leaf()) {
-      start_leaf_if_it_may(held);
-    } else if (!held.is_put_aside) {
-      start_lead(held);
+  for (const bool gives_way : {false, true}) {
+    for (Held& held : held_) {
+      if (held.task.order.gives_way == gives_way) start_if_it_may(held);
     }
   }
   update_death_note();
   plan_tick();
   pull_what_we_can();
   if (when_drained_ && held_.empty()) runtime_.loop.after({}, std::exchange(when_drained_, {}));
+}
+
+void Worker::start_if_it_may(Held& held) {
+  if (held.watch || held.lead || !held.may_start || held.task.lacks_body) return;
+  if (!write_check_.lets_start(held.task.order)) return;
+  if (held.task.branch.is_leaf()) return start_leaf_if_it_may(held);
+  if (!held.is_put_aside) start_lead(held);
 }
 
 void Worker::carry_on_after(Duration delay) {

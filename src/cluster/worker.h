@@ -44,6 +44,9 @@ struct WorkerSettings {
   // Told again and again of a user who has tasks of over three jobs here for each core.
   std::function<void(const std::string&)> on_busy_user = [](const std::string& /*user*/) {};
 
+  // From then on, the threads that work for this account have a low priority.
+  std::function<void(const std::string&)> lower_priority_of = [](const std::string& /*account*/) {};
+
   // While this is true it starts no leaf, since earlier answers take too much of its memory.
   std::function<bool()> is_behind_with_sending = [] { return false; };
 
@@ -134,6 +137,7 @@ class Worker final : public EngineListener {
   void plan_tick();
   void tick();
   void carry_on();
+  void start_if_it_may(Held& held);
   void carry_on_after(Duration delay);
   [[nodiscard]] Duration silence_of(const Held& held) const;
   [[nodiscard]] bool hangs(const Held& held) const {

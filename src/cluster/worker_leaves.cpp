@@ -27,6 +27,7 @@ uint32_t most_waits_per_core(const Order& order) {
 // A user's small queries have an account of processor time to themselves. Otherwise the farms of a
 // portal would run at a low priority because of its states.
 std::string payer_of(const Order& order) {
+  if (order.gives_way) return order.user + "\ngives way";
   return is_small_query(order) ? order.user + "\nsmall" : order.user;
 }
 
@@ -48,7 +49,9 @@ void Worker::start_leaf_if_it_may(Held& held) {
   if (awaits_memory(order)) return;
   if (settings_.is_behind_with_sending()) return;  // We look again at its next heartbeat.
   if (loader_.holds_back(order, running_leaves_) || yields_the_store(order)) return;
-  if (has_turn_here(order)) run_leaf(held);
+  if (!has_turn_here(order)) return;
+  if (order.gives_way) settings_.lower_priority_of(payer_of(order));
+  run_leaf(held);
 }
 
 // A small query passes the leaves that wait for the store. A large one does so only while the store
@@ -61,8 +64,8 @@ bool Worker::has_turn_here(const Order& order) const {
   for (const Order& other : running_leaves_) {
     if (fetching_in_place_.contains(&other)) continue;
     Order& outline = computing.emplace_back();
-    std::tie(outline.user, outline.urgent, outline.form) =
-        std::tie(other.user, other.urgent, other.form);
+    std::tie(outline.user, outline.urgent, outline.form, outline.gives_way) =
+        std::tie(other.user, other.urgent, other.form, other.gives_way);
   }
   return has_turn(order, computing, settings_.cores);
 }

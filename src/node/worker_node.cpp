@@ -154,25 +154,27 @@ Result<> run_worker_node(const Config& config) {
     spdlog::warn("This worker starts anew, since the gaps in its heap fill its RLIMIT_DATA.");
     loop.after({}, renew);
   };
-  Worker worker(runtime,
-                {.name = config.name,
-                 .number = number_of_worker(config.name),
-                 .cores = cores,
-                 .store_silence = [&] { return store->silence(); },
-                 .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
-                 .set_refusal = std::bind_front(&ClusterStore::set_copy_refusal, store),
-                 .is_crashing = is_crashing,
-                 .job_that_crashed = job_that_crashed,
-                 .memory_bytes = memory_with_sandboxes_bytes,
-                 .memory = config.settings.memory,
-                 .count_waiting_thread = std::bind_front(&AsioLoop::count_waiting_thread, &loop),
-                 .on_busy_user = [](const auto& user) { TimeAccount::of(user).count_as_busy(); },
-                 .is_behind_with_sending = is_behind_with_sending,
-                 .on_heap_in_pieces = on_heap_in_pieces,
-                 .kernel_kills = kernel_kills,
-                 .exhausts_its_machine = exhausts_its_machine,
-                 .last_lifes_note = take_note(config),
-                 .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
+  Worker worker(
+      runtime,
+      {.name = config.name,
+       .number = number_of_worker(config.name),
+       .cores = cores,
+       .store_silence = [&] { return store->silence(); },
+       .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),
+       .set_refusal = std::bind_front(&ClusterStore::set_copy_refusal, store),
+       .is_crashing = is_crashing,
+       .job_that_crashed = job_that_crashed,
+       .memory_bytes = memory_with_sandboxes_bytes,
+       .memory = config.settings.memory,
+       .count_waiting_thread = std::bind_front(&AsioLoop::count_waiting_thread, &loop),
+       .on_busy_user = [](const auto& user) { TimeAccount::of(user).count_as_busy(); },
+       .lower_priority_of = [](const auto& name) { TimeAccount::of(name).stay_overdrawn(); },
+       .is_behind_with_sending = is_behind_with_sending,
+       .on_heap_in_pieces = on_heap_in_pieces,
+       .kernel_kills = kernel_kills,
+       .exhausts_its_machine = exhausts_its_machine,
+       .last_lifes_note = take_note(config),
+       .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   // The worker takes no work until the store has shown that it is this cluster's.
   worker.leave();
   engine->start(worker);

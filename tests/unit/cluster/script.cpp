@@ -188,7 +188,8 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
           .request = "{}" + std::string(arguments.has("long") ? 4096 : 0, ' '),
           .map_folders = {arguments.has("map=new") ? "new/" : "old/"},
           .user = fmt::format("user-{}", arguments.option("user", 0)),
-          .flow = arguments.option("flow", 0)};
+          .flow = arguments.option("flow", 0),
+          .gives_way = arguments.has("gives-way")};
 }
 
 std::string Stage::answer_to(const Task& task) {

@@ -76,7 +76,7 @@ class Stage : public Loop, public Engine {
   // process, so it goes on while the component is frozen.
   void repeat(Duration period, const std::function<bool()>& action);
 
-  // A census. Options: map=new, user=N, flow=N, urgent, and long for a request of 4 KiB.
+  // A census. Options: map=new, user=N, flow=N, urgent, gives-way, and long for a request of 4 KiB.
   [[nodiscard]] static Order order_for(const std::string& job_id, const Arguments& arguments);
 
   // What a worker would answer.
