@@ -872,7 +872,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R306: zones in a folder of tiles are refused](bug-r306-zones-in-a-folder.md)
 - [R307: a lost answer left a second token](bug-r307-token-whose-answer-is-lost.md)
 - [R309: on a full store, Python and the page got no list of maps](bug-r309-lists-on-a-full-store.md)
-- [R310: two visitors' long queries held up the other visitors' large ones (open in part)](bug-r310-two-long-visitors.md)
+- [R310: two visitors' long queries held up the other visitors' large ones](bug-r310-two-long-visitors.md)
 - [R401: a revoked token went on working while the store's folder was away](bug-r401-withdrawals-without-the-folder.md)
 - [R404: pending jobs that run after an upgrade, although they would now be refused](bug-r404-pending-jobs-that-still-run.md)
 - [R405: a former ledger gave the wrong reason for stopping](bug-r405-take-over-in-the-middle-of-a-look.md)

@@ -504,6 +504,11 @@ Duration Driver::silent_for(const std::string& job_id) const {
   return drive.conclusion ? runtime_.steps.silence_of(*drive.conclusion) : drive.root->silence();
 }
 
+Duration Driver::longest_leaf_of(const std::string& job_id) const {
+  const auto job = jobs_.find(job_id);
+  return job == jobs_.end() || !job->second->root ? Duration{} : job->second->root->longest_leaf();
+}
+
 std::vector<std::string> Driver::live_workers() const {
   std::set<std::string> names;
   for (const auto& [lane, heard] : workers_) {

@@ -29,6 +29,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] std::vector<std::string> control_nodes() const override;
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
   [[nodiscard]] Duration silent_for(const std::string& job_id) const override;
+  [[nodiscard]] Duration longest_leaf_of(const std::string& job_id) const override;
   void share_ban(const std::string& query, const Error& error) override;
   void expect_jobs_on(const LiveMaps& maps) override;
   [[nodiscard]] Warmth warmth_of(const std::string& map_folder) const override {

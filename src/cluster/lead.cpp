@@ -469,6 +469,12 @@ std::vector<PartRecord> Lead::timeline() const {
   return records;
 }
 
+Duration Lead::longest_leaf() const {
+  Duration longest{};
+  for (const Slot& slot : slots_) longest = std::max(longest, slot.longest_leaf());
+  return longest;
+}
+
 bool Lead::waits_only_for_store() const {
   return std::ranges::any_of(slots_, &Slot::waits_for_store) &&
          std::ranges::all_of(

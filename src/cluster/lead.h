@@ -73,6 +73,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   [[nodiscard]] uint64_t stored_bytes() const { return effort_.stored_bytes + unanswered_bytes(); }
   [[nodiscard]] uint64_t cells_in_all() const;
   [[nodiscard]] std::string waiting_for() const;
+  [[nodiscard]] Duration longest_leaf() const;  // As in Heartbeat.
   [[nodiscard]] bool waits_only_for_store() const;
   [[nodiscard]] std::vector<PartRecord> timeline() const;
 

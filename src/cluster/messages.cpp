@@ -58,7 +58,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
                     v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life, v.lacks_body,
-                    v.stored_bytes, v.load, v.is_fetching);
+                    v.stored_bytes, v.load, v.is_fetching, v.longest_leaf_ms);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes, v.load);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);

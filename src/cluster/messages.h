@@ -139,6 +139,7 @@ struct Heartbeat {
   uint64_t stored_bytes = 0;  // As in Effort.
   uint32_t load = 0;          // The worker's leaves that are as urgent as this task, or as little.
   bool is_fetching = false;   // "It waits for the store, and takes no core meanwhile."
+  uint32_t longest_leaf_ms = 0;  // For how long it has run, or the oldest that runs below it.
 };
 
 struct PartAnswer {

@@ -112,6 +112,9 @@ class Runner {
   // For how long this node's own step of the job has given no sign of life (base/pulse.h).
   [[nodiscard]] virtual Duration silent_for(const std::string& /*job_id*/) const { return {}; }
 
+  // For how long the oldest of the job's leaves that have a core has had it.
+  [[nodiscard]] virtual Duration longest_leaf_of(const std::string& /*job_id*/) const { return {}; }
+
   // Whether the lane that this control node runs is out of reach, which hints that the node is
   // dead.
   [[nodiscard]] virtual bool has_lost_lane_of(const std::string& /*node*/) const { return false; }

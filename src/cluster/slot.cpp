@@ -208,6 +208,13 @@ bool Slot::fault_lasts(Instant now) const {
   return now < fault_counts_until_ || time_without_progress(now) > timing::fault_outlasts_retry;
 }
 
+Duration Slot::longest_leaf() const {
+  uint32_t longest = 0;
+  for (const auto& [worker, holder] : holders_)
+    longest = std::max(longest, holder.latest.longest_leaf_ms);
+  return std::chrono::milliseconds(longest);
+}
+
 bool Slot::waits_for_store() const {
   if (filled_ || holders_.empty()) return !filled_ && outages_ > 0;
   return std::ranges::any_of(holders_,

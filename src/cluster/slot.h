@@ -88,6 +88,7 @@ class Slot {
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
+  [[nodiscard]] Duration longest_leaf() const;  // As in Heartbeat.
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
   [[nodiscard]] uint64_t retries() const { return retries_ + times_unheard_ + hedges_; }
 

@@ -107,6 +107,7 @@ class Worker final : public EngineListener {
     std::shared_ptr<LeafWatch> watch;       // For a leaf that has begun.
     std::shared_ptr<Lead> lead;             // For a branch.
     std::shared_ptr<HangWatch::Step> step;  // That leaf's.
+    Instant began = came;                   // That leaf.
     Instant life_reported = came;
     uint32_t hangs = 0;         // How often it has been begun again here.
     bool is_put_aside = false;  // A branch that waits for memory (lead_room.h).

@@ -83,6 +83,7 @@ void Worker::run_leaf(Held& held) {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
+  held.began = runtime_.loop.now();
   const auto work = [this, compute = runtime_.run_leaf, task, place, watch = held.watch, scope] {
     const StoreWait::Listener on_wait = [&](bool is_waiting) {
       if (!may_wait_for_store(task->order, is_waiting)) return false;

@@ -68,6 +68,7 @@ void Worker::send_heartbeat(Held& held) {
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   heartbeat.is_fetching = only_waits_for_store(held);
   if (held.watch) {
+    heartbeat.longest_leaf_ms = static_cast<uint32_t>((now - held.began) / 1ms);
     heartbeat.cells_done = held.watch->cells_done;
     heartbeat.stored_bytes = held.watch->stored_bytes;
     const Instant life = runtime_.steps.last_life_of(*held.step);
@@ -81,6 +82,7 @@ void Worker::send_heartbeat(Held& held) {
   const bool hangs_soon = held.step && held.step->limit < timing::stuck_limit && hangs(held);
   heartbeat.is_stalled = held.task.branch.is_leaf() && (all_hang || hangs_soon);
   if (held.lead) {
+    heartbeat.longest_leaf_ms = static_cast<uint32_t>(held.lead->longest_leaf() / 1ms);
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.stored_bytes = held.lead->stored_bytes();
     heartbeat.waiting_for = held.lead->waiting_for();

@@ -45,6 +45,7 @@ constexpr uint32_t misses_before_landmarks = 1;
 constexpr Duration longest_unawaited_work = 60s;
 
 constexpr std::string_view held_up_visitors = "\nheld up";  // No account's name ends so.
+constexpr Duration long_leaf = 2s;
 constexpr Duration long_visitors_are_remembered_for = 60s;
 
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
@@ -487,12 +488,16 @@ bool Answers::has_long_queries(const QueryQueue::Asker& asker) {
   return long_visitors_.contains({asker.account, asker.visitor});
 }
 
-// Or that further account would fill with long pieces in its turn.
+// Or that further account would fill with long pieces in its turn. The age of a piece would not
+// tell, since a short one may be the older, and wait behind the leaf of a long one.
 bool Answers::returns_to_its_account(Gathering& gathering) {
   if (!gathering.asker.account.ends_with(held_up_visitors)) return false;
   QueryQueue::Asker at_first = gathering.asker;
   at_first.account.resize(at_first.account.size() - held_up_visitors.size());
-  if (large_.holds_up_another_visitor(gathering.asker))
+  const auto is_long = [&](const auto& piece) {
+    return context_.runner.longest_leaf_of(piece->id) > long_leaf;
+  };
+  if (std::ranges::any_of(gathering.pieces, is_long) && large_.has_another_visitor(gathering.asker))
     long_visitors_[{at_first.account, at_first.visitor}] = context_.loop.now();
   if (!has_long_queries(at_first)) return false;
   gathering.asker = at_first;

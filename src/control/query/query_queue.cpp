@@ -16,9 +16,6 @@ constexpr Duration slow_stay = std::chrono::seconds(2);
 // The costliest piece that one worker does whole is priced at less.
 constexpr Duration long_stay = std::chrono::seconds(5);
 
-// The same without the wait behind older pieces.
-constexpr Duration long_turn = std::chrono::seconds(2);
-
 }  // namespace
 
 tl::unexpected<Error> too_much_waiting() {
@@ -73,7 +70,7 @@ bool QueryQueue::is_held_up_by_another_visitor(const Asker& asker) const {
   return oldest.asker.visitor != asker.visitor && loop_.now() - oldest.started > long_stay;
 }
 
-bool QueryQueue::holds_up_another_visitor(const Asker& asker) const {
+bool QueryQueue::has_another_visitor(const Asker& asker) const {
   const auto found = accounts_.find(asker.account);
   if (found == accounts_.end()) return false;
   const Account& own = found->second;
@@ -81,10 +78,8 @@ bool QueryQueue::holds_up_another_visitor(const Asker& asker) const {
     return piece->asker.visitor != asker.visitor;
   };
   const auto is_another = [&](const Visitor& visitor) { return visitor.name != asker.visitor; };
-  return !own.started.empty() && !is_anothers(own.started.front()) &&
-         loop_.now() - own.oldest_since > long_turn &&
-         (std::ranges::any_of(own.started, is_anothers) ||
-          std::ranges::any_of(own.turns, is_another));
+  return std::ranges::any_of(own.started, is_anothers) ||
+         std::ranges::any_of(own.turns, is_another);
 }
 
 // All take turns, so no other gets further meanwhile than the asker itself. A busy visitor or
@@ -141,7 +136,6 @@ void QueryQueue::leave(const std::shared_ptr<Piece>& piece) {
     waiting_cost_ -= piece->cost;
     if (visitor->waiting.empty()) account.turns.erase(visitor);
   } else {
-    if (piece->among_started == account.started.begin()) account.oldest_since = loop_.now();
     account.started.erase(piece->among_started);
     account.running.remove(*piece, loop_.now());
     running_.remove(*piece, loop_.now());
@@ -217,7 +211,6 @@ std::function<void()> QueryQueue::give_place(const Turn& turn, const Limits& lim
   piece->weight = std::clamp(piece->cost, limits.least_weight, limits.most_weight);
   account.waiting_cost -= piece->cost;
   account.running.add(*piece);
-  if (account.started.empty()) account.oldest_since = piece->started;
   piece->among_started = account.started.insert(account.started.end(), piece.get());
   account.served_at = ++events_;
   waiting_cost_ -= piece->cost;

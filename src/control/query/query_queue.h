@@ -56,8 +56,8 @@ class QueryQueue {
   // visitor's.
   [[nodiscard]] bool is_held_up_by_another_visitor(const Asker& asker) const;
 
-  // Whether that piece is this visitor's, has been the oldest for long, and another has pieces too.
-  [[nodiscard]] bool holds_up_another_visitor(const Asker& asker) const;
+  // Whether another visitor of the account has pieces here, started or not.
+  [[nodiscard]] bool has_another_visitor(const Asker& asker) const;
 
   [[nodiscard]] bool is_overloaded() const { return wait_limit_.is_overloaded(loop_.now()); }
 
@@ -100,7 +100,6 @@ class QueryQueue {
     uint64_t waiting_cost = 0;
     Running running;
     std::list<const Piece*> started;  // Those pieces, the oldest first.
-    Instant oldest_since;             // When the first of them became that.
     uint64_t served_at = 0;           // By `events_`.
   };
   struct Turn {
