@@ -21,11 +21,51 @@ The declared legends could lie in the job's request. But then nothing could rebu
 So the job names only maps, and each record says that indexes are wanted, and for which legends. Each listed index has a checksum of what it was built from.
 An attempt asks what is lacking, builds one index, lists it, and asks again. That one rule gives resuming, free repeats and rebuilding.
 
-A loop that submits a job whenever a map lacks something was rejected. It would undo `cancel`, and repeat a failing build for ever.
-Instead an event marks the map as due: a withdrawal, a restore or a replacement. Submitting the job clears the mark in the same transaction, so three control nodes make one job.
+## When the cluster submits a job
 
-A series has no name of its own. It is all the indexed maps of one owner with one size and transform. A history records how many maps list it.
-If fewer live ones do, a year has been deleted or replaced, and the history is withdrawn at once. Keeping it until a purge would serve the other years a little longer, but each record would need the versions of all of them.
+| Option | For | Against |
+|---|---|---|
+| An event marks a map as due: an import, a withdrawal, a restore. This was the first version. | `cancel` holds, and a failing build is not repeated. | Every way in which a map comes to lack something needs its own mark: an upgrade, a replaced set, a series that grows past the threshold, a new kind of index. One failure left a map without indexes for good. |
+| **Any series that lacks an index is due, unless its records say "not before".** | Imports, restores and upgrades need no code at all. | Each way of failing must set that time. All of them pass through one function. |
+
+A failure pauses for ten minutes, doubling up to a day, and a cancellation for a day. Three control nodes make one job, because entering it rewrites the record of the series' first map.
+The pause after imports is measured by each node's own clock. The ledger's clock moves once a minute, and a node that restarts only waits 30 s more.
+
+The threshold counts the cells of the whole series, since a history pays on 40 small maps and tables on one large one. A core labels 250 million cells in half a second.
+
+**Whose job is it?** In the owner's name it would have shown in a script's `jobs`, taken one of its pending jobs, been billed, and woken an autoscaler. A flag would have had to be read in each of those places.
+A user's name that no token can have keeps it out of every list and quota that is kept by user. Only the totals had to learn of it.
+
+Four things would have let it harm users, and were found by reading:
+
+- A store that denies a call counts as absent. Under a bucket policy of 0.4.0, each refused write to `indexes/` would have opened that worker's circuit breaker for ten minutes of retries. Such a refusal, and a full store, are now final for that area.
+- A job whose driver has died twice runs alone on a node. An automatic one fails instead.
+- A job that is stuck makes its node give up all its jobs. An automatic one does not.
+- A pending job keeps its maps from being removed. An index job does not, and drops a map that has lost its name.
+
+## Series
+
+A series is the maps of one owner and grid whose names are equal but for their numbers. Maps that a user names together get the commonest of those forms in their records.
+A history records how many maps it holds. A map in the trash still counts, so replacing one year does not cost the others their history while the next is built. Once fewer are left, it holds purged cells and is withdrawn.
+
+## Sets of regions
+
+The job places each set when it comes to the map, not on submission, because the cluster must be able to build the tables again a year later. So it need not keep the set alive either: if the set changes meanwhile, the job begins that index again.
+A listed index has a checksum for each legend and set that it covers. So a deleted set costs no build.
+A set that cannot be placed is forgotten, or it would keep the map from ever getting tables.
+
+## Computing answers again
+
+| Option | Against |
+|---|---|
+| Ask the query again with `no_reuse` | It is refused for the largest maps, takes a place in the users' queue, and has a deadline of a minute. |
+| **Run one layer's order again, without indexes, cut by place** | A mistake in planning or placing is repeated, but no index has a part in those. |
+
+A share of the answers alone is no bound: a planet's answer costs 7,000 core-seconds from the cells. So the same share bounds the time, by a pause after each recheck.
+Answers from tables are rare beside those from histories, so each kind is counted apart.
+
+A builder is deterministic, so building a wrong index again would serve the same wrong answers until the next recheck. The map is barred instead, until a user asks.
+Control nodes remember answers, so the keys of those hold a count of the times that the map was barred.
 
 ## The collector's one exception
 
@@ -33,13 +73,3 @@ Every other folder is dead only if a record says so. An index is dead if no reco
 Two things bound the harm: the area `indexes/` holds nothing else, and both folder names must be ids of sixteen hexadecimal digits. Folders of a pending job are spared, and only a pending job can list one.
 
 Index bytes could count towards `max_map_bytes_per_user`. But a restore from the trash checks that quota, so an index could then block one. They have an equal allowance of their own.
-
-## Not built yet
-
-- **Following imports and upgrades.** Set `is_wanted` and `is_due` in `ending_of_import`, and in `EarlierRecords` for older maps. The keeper does the rest.
-  Many tests count jobs, objects or reads, so this needs a run of the whole suite. A bucket whose policy is still that of 0.4.0 also refuses the workers' writes to `indexes/`.
-  The keeper should then wait for a pause in the imports, or a series of 40 years would get 39 histories.
-- **Giving way.** The job's orders have `gives_way`, but no worker reads it. So small queries pass its tasks, as they pass any job's, and large queries and jobs do not.
-- **`--region-set`.** No builder makes tables of regions yet. The job must place the set on each grid and keep it alive, as a census does.
-- **Computing a share of live answers again** at idle times.
-- **The simulator** submits no index job. Its judge takes every job for a client's, and every write of a map's record for a naming.

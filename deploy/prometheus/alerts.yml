@@ -31,6 +31,18 @@ groups:
         annotations:
           summary: The store has lost objects; keep every copy of it, and run `patchcensus store check`.
 
+      - alert: PatchcensusWrongIndex
+        expr: max(patchcensus_maps_with_wrong_indexes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An answer from a stored index differed from the cells; the log names the map. Please report it.
+
+      - alert: PatchcensusIndexingFails
+        expr: sum(increase(patchcensus_automatic_jobs_ended_total{outcome="failed"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Maps stay without indexes; `patchcensus jobs --user '(cluster)'` gives the reasons.
+
       - alert: PatchcensusStoreUnchecked
         expr: min(patchcensus_store_check_age_seconds) > 30 * 86400
         labels: {severity: warning}

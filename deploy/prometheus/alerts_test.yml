@@ -16,6 +16,8 @@ tests:
       - {series: 'patchcensus_workers{instance="b"}', values: 800x10 780x60}
       - {series: 'patchcensus_store_losses{flaw="archived"}', values: 9x70}
       - {series: 'patchcensus_store_losses{flaw="unreadable"}', values: 0x10 1 0x59}
+      - {series: patchcensus_maps_with_wrong_indexes, values: 0x70}
+      - {series: 'patchcensus_automatic_jobs_ended_total{outcome="done"}', values: 0+1x70}
       - {series: patchcensus_store_check_age_seconds, values: 600000+60x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="failed"}', values: 0x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="bad_input"}', values: 0+1x70}
@@ -37,6 +39,8 @@ tests:
       - {series: 'patchcensus_ledger_quota_bytes{instance="b"}', values: 100x70}
       - {series: 'patchcensus_workers{instance="b"}', values: 800x10 400x20 0x40}
       - {series: 'patchcensus_store_losses{flaw="missing"}', values: 0x10 1x60}
+      - {series: patchcensus_maps_with_wrong_indexes, values: 0x10 1x60}
+      - {series: 'patchcensus_automatic_jobs_ended_total{outcome="failed"}', values: 0x20 1x50}
       - {series: patchcensus_store_check_age_seconds, values: 2591000+60x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="failed"}', values: 0x20 1x50}
       - {series: patchcensus_oldest_census_seconds, values: 0+60x70}
@@ -52,6 +56,8 @@ tests:
           - {labels: '{alertname="PatchcensusLedgerFull"}', value: 1}
           - {labels: '{alertname="PatchcensusLedgerFilling"}', value: 1}
           - {labels: '{alertname="PatchcensusStoreLosses"}', value: 1}
+          - {labels: '{alertname="PatchcensusWrongIndex"}', value: 1}
+          - {labels: '{alertname="PatchcensusIndexingFails"}', value: 1}
           - {labels: '{alertname="PatchcensusStoreUnchecked"}', value: 1}
           - {labels: '{alertname="PatchcensusControlNodeOut"}', value: 2}
           - {labels: '{alertname="PatchcensusNoWorkers"}', value: 1}

@@ -248,11 +248,18 @@ class Client:
         *,
         reclass: Mapping[Any, int | None] | str | None = None,
         group: Mapping[str, Any] | None = None,
+        region_set: str | Sequence[str] | None = None,
+        region_field: str | None = None,
         wait: bool = True,
         progress: bool | None = None,
     ) -> Job:
-        """Builds the stored indexes that these maps lack. `reclass` or `group` declares a legend."""
-        request = request_of({"reclass": reclass, "group": group})
+        """Builds the stored indexes that these maps lack.
+
+        `reclass` or `group` declares a legend. The large regions of each `region_set` get tables too.
+        """
+        request = request_of({"reclass": reclass, "group": group, "region_field": region_field})
+        if region_set is not None:
+            request["region_set"] = region_set if isinstance(region_set, str) else list(region_set)
         request["raster"] = name if isinstance(name, str) else list(name)
         status = self._connection.ask("POST", "/v1/indexes", json=request, headers=new_key()).json()
         job = Job(self._connection, status["id"])

@@ -87,9 +87,10 @@ wait_until_done <- function(cluster, job) {
   job
 }
 
-index_maps <- function(x, reclass = NULL, group = NULL, wait = TRUE) {
+index_maps <- function(x, reclass = NULL, group = NULL, region_set = NULL, region_field = NULL, wait = TRUE) {
   map <- on_one_cluster(x)
-  body <- body_of_job(as.list(map$name), list(reclass = reclass, group = group), NULL)
+  request <- request_of(list(reclass = reclass, group = group, region_field = region_field))
+  body <- to_json(c(list(raster = as.list(map$name), region_set = as.list(region_set)), request))
   job <- ask(map$cluster, "/v1/indexes", body = body, key = new_key())
   if (wait) wait_until_done(map$cluster, job)
   invisible(job$id)

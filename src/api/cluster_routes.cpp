@@ -11,12 +11,14 @@ constexpr std::string_view openapi_text =
 Json queue_of(const Control& control) {
   uint64_t running = 0;
   std::map<std::string, uint64_t> by_user;
-  const Table<JobRecord>& pending = control.context.live().pending;
-  for (const auto& [id, job] : pending) {
+  uint64_t pending = 0;
+  for (const auto& [id, job] : control.context.live().pending) {
+    if (job.record.is_automatic()) continue;
+    ++pending;
     running += control.scheduler.is_running(job.record) ? 1 : 0;
     ++by_user[job.record.user];
   }
-  return {{"pending", pending.size()},
+  return {{"pending", pending},
           {"running", running},
           {"by_user", by_user},
           {"max_pending", control.context.settings.max_pending_jobs},

@@ -68,17 +68,21 @@ void add_queue(const Control& control, Exposition& out) {
   const Context& context = control.context;
   const int64_t now_ms = context.surroundings.wall_clock_ms();
   uint64_t running = 0;
+  uint64_t automatic = 0;
   int64_t oldest_census_ms = now_ms;
   for (const auto& [id, job] : context.live().pending) {
+    automatic += job.record.is_automatic() ? 1 : 0;
+    if (job.record.is_automatic()) continue;
     running += control.scheduler.is_running(job.record) ? 1 : 0;
     if (job.record.kind == JobKind::import || job.record.kind == JobKind::index) continue;
     oldest_census_ms = std::min(oldest_census_ms, job.record.submitted_ms);
   }
-  out.single("jobs_queued", context.live().pending.size() - running,
+  out.single("jobs_queued", context.live().pending.size() - automatic - running,
              "The cluster's pending jobs that have not started.");
   out.single("jobs_running", running, "The cluster's pending jobs that have started.");
   out.single("queries_awaiting_workers", control.queries.count_awaiting_workers(),
              "Queries that wait on this node for a first worker.");
+  out.single("automatic_jobs", automatic, "Pending index jobs of its own, which those leave out.");
   out.single("max_pending_jobs", context.settings.max_pending_jobs, "The ceiling on the two.");
   out.single("oldest_census_seconds", static_cast<double>(now_ms - oldest_census_ms) / 1000,
              "The age of the cluster's oldest pending census.");
@@ -86,7 +90,12 @@ void add_queue(const Control& control, Exposition& out) {
 
 void add_holdings(const LiveRecords& live, Exposition& out) {
   uint64_t map_bytes = 0;
-  for (const auto& [name, map] : live.maps) map_bytes += map.record.size_bytes;
+  uint64_t barred = 0;
+  for (const auto& [name, map] : live.maps) {
+    map_bytes += map.record.size_bytes;
+    barred += map.record.indexing.is_barred() ? 1 : 0;
+  }
+  out.single("maps_with_wrong_indexes", barred, "Maps that have lost theirs for a wrong answer.");
   out.single("maps", live.maps.size(), "The cluster's maps.");
   out.single("map_bytes", map_bytes, "Their size in the store.");
 }
@@ -105,8 +114,6 @@ void add_jobs(const Meters& meters, Exposition& out) {
   out.single("submissions_refused_total", meters.refused_for_now, "Those with 429 or 503.");
   out.single("requests_shed_total", meters.requests_shed, "Requests refused for a long wait.");
   out.single("takeovers_total", meters.takeovers, "Jobs taken from a silent control node.");
-  out.single("faulty_indexes_total", meters.faulty_indexes,
-             "Stored indexes that this node withdrew as missing or damaged.");
   out.family("jobs_ended_total", "counter", "Jobs that this node ended.");
   for (const auto& [kind, ends] : meters.kinds) {
     out.sample(label_of(kind) + R"(,outcome="done")", ends.done);
@@ -118,6 +125,20 @@ void add_jobs(const Meters& meters, Exposition& out) {
   for (const auto& [kind, waits] : meters.kinds) out.histogram(label_of(kind), waits.until_start);
   out.family("job_wait_seconds", "histogram", "From a job's submission until it was done.");
   for (const auto& [kind, waits] : meters.kinds) out.histogram(label_of(kind), waits.until_done);
+}
+
+void add_indexes(const IndexMeters& meters, Exposition& out) {
+  out.single("faulty_indexes_total", meters.faulty,
+             "Stored indexes that this node withdrew as missing or damaged.");
+  out.family("automatic_jobs_ended_total", "counter", "The cluster's own that this node ended.");
+  out.sample(R"(outcome="done")", meters.jobs.done);
+  out.sample(R"(outcome="failed")", meters.jobs.failed + meters.jobs.bad_input);
+  out.sample(R"(outcome="cancelled")", meters.jobs.cancelled);
+  out.family("rechecks_total", "counter", "Answers from indexes that were computed again.");
+  out.sample(R"(outcome="equal")", meters.rechecks_equal);
+  out.sample(R"(outcome="different")", meters.rechecks_different);
+  out.sample(R"(outcome="failed")", meters.rechecks_failed);
+  out.single("automatic_core_seconds_total", meters.core_seconds, "Spent on those two.");
 }
 
 void add_queries(const QueryMeters& meters, Exposition& out) {
@@ -152,6 +173,7 @@ void get_metrics(const Call& call) {
   add_holdings(call.context().live(), out);
   add_store_check(call.control().background_check, out);
   add_jobs(call.context().meters, out);
+  add_indexes(call.context().meters.indexes, out);
   add_queries(call.context().meters.queries, out);
   add_work(call.context().meters, out);
   call.exchange->respond({200, {{"Content-Type", "text/plain; version=0.0.4"}}, out.text});

@@ -9,6 +9,8 @@ namespace {
 struct IndexOptions {
   std::vector<std::string> map_names;
   JobOptions legend;
+  std::vector<std::string> region_sets;
+  std::string region_field;
   // Saves polling, which was not measured. Off so that the command returns at once; turn it on in a
   // script that asks next. See journal/index-job.md.
   bool wait = false;
@@ -31,6 +33,8 @@ Result<> index_maps(ApiClient& client, const IndexOptions& options) {
   TRY_ASSIGN(const Job job, options.legend.shared_options());
   Json request = {{"raster", options.map_names}};
   request.update(job.request);
+  if (!options.region_sets.empty()) request["region_set"] = options.region_sets;
+  if (!options.region_field.empty()) request["region_field"] = options.region_field;
   TRY_ASSIGN(Json status, submit_job(client, "/v1/indexes", request));
   const std::string id = status.at("id");
   if (!options.wait)
@@ -56,6 +60,14 @@ void add_index_command(CLI::App& app) {
                   "Maps of yours, or as an admin any, or a pattern such as 'brazil_*'")
       ->required();
   options->legend.add_to(command, /*on_a_cluster=*/true, &declaring);
+  auto* sets = command
+                   .add_option("--region-set", options->region_sets,
+                               "A set that `regions` lists, whose large regions get tables")
+                   ->type_name("NAME")
+                   ->allow_extra_args(false);
+  command.add_option("--region-field", options->region_field, "The field that names its regions")
+      ->type_name("FIELD")
+      ->needs(sets);
   command.add_flag("--wait", options->wait, "Print what was built instead of the job's id");
   add_list_format_option(command, options->format);
   on_run_remote(command, [options](ApiClient& client) { return index_maps(client, *options); });

@@ -4,6 +4,7 @@
 #include "control/admission/ledger_quota.h"
 #include "control/admission/result_usage.h"
 #include "control/gate.h"
+#include "control/indexes/rechecks.h"
 #include "control/ledger_session.h"
 #include "control/meters.h"
 #include "control/settings.h"
@@ -26,6 +27,7 @@ struct Context {
   ResultUsage result_usage{loop, key_value, store};
   LedgerQuota ledger_quota{*this};
   Usage usage{*this};
+  Rechecks rechecks{*this};
 
   static constexpr int trash_threads = 2;
   Gate trash_gate{loop, trash_threads, /*spare=*/1};  // For looking at what is to be restored.

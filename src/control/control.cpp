@@ -37,6 +37,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     collector.on_poll();
     earlier_records.on_poll();
     index_keeper.on_poll();
+    context.rechecks.on_poll();
   };
   hooks.on_commit = [this](const Transaction& transaction, Revision revision) {
     jobs.on_commit(transaction, revision);

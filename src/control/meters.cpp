@@ -53,7 +53,7 @@ void QueryMeters::count(const Error* error, double seconds) {
 
 void Meters::on_start(const JobRecord& job, int64_t wall_clock_ms) {
   const double seconds = seconds_since_submission(job, wall_clock_ms);
-  kinds[job.kind].until_start.add(seconds);
+  if (!job.is_automatic()) kinds[job.kind].until_start.add(seconds);
   const std::string what = job.kind == JobKind::import  ? "an import"
                            : job.kind == JobKind::index ? "the indexing"
                                                         : "a " + job.analysis;
@@ -65,7 +65,7 @@ void Meters::on_commit(const Transaction& transaction) {
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::ended)) continue;
     if (const auto job = decode_record<JobRecord>({put.key, put.value})) {
-      count_end(job->record, kinds[job->record.kind]);
+      count_end(job->record, job->record.is_automatic() ? indexes.jobs : kinds[job->record.kind]);
     }
   }
 }

@@ -45,7 +45,18 @@ struct QueryMeters {
   void count(const Error* error, double seconds);  // Null if it was answered.
 };
 
+// The work for `cluster_user` is counted only here.
+struct IndexMeters {
+  KindMeters jobs;
+  uint64_t faulty = 0;
+  uint64_t rechecks_equal = 0;
+  uint64_t rechecks_different = 0;
+  uint64_t rechecks_failed = 0;
+  double core_seconds = 0;
+};
+
 struct Meters {
+  IndexMeters indexes;
   QueryMeters queries;
   std::map<JobKind, KindMeters> kinds{{JobKind::census, {}},
                                       {JobKind::small_census, {}},
@@ -56,7 +67,6 @@ struct Meters {
   uint64_t refused_for_now = 0;
   uint64_t requests_shed = 0;
   uint64_t takeovers = 0;
-  uint64_t faulty_indexes = 0;
   uint64_t uploaded_bytes = 0;
 
   // Sums over the `run` of results.

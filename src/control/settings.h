@@ -62,6 +62,11 @@ struct ControlSettings {
 
   uint32_t store_check_objects = 30;  // In each step of the clock. See check/background_check.h.
 
+  // See indexes/series.h and indexes/index_keeper.h. A core labels so many cells in half a second.
+  uint64_t index_min_cells = 250'000'000;  // Zero for no indexes unless a user asks.
+  Duration index_pause = std::chrono::seconds(30);
+  uint32_t recheck_percent = 1;  // See indexes/rechecks.h.
+
   // See cluster/failure_policy.h.
   Duration stall_limit = std::chrono::minutes(10);
   MemoryBudget memory;

@@ -31,9 +31,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,
     passed_deadline, stored_upload_bytes, has_layers, further_regions_keys, further_inputs,
     admitted_by, is_private, is_by_admin, inputs)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListedIndex, kind, folder, recipe, maps, size_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Indexing, is_wanted, legends, listed, is_due,
-                                                due_clock_ms, withdrawals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListedIndex, kind, folder, recipe, covers, maps,
+                                                size_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeclaredSet, name, field, private_to)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Indexing, is_wanted, series, legends, sets, listed,
+                                                due_clock_ms, setbacks, times_wrong)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,

@@ -33,6 +33,10 @@ inline constexpr Revision any_revision = -1;
 // Releases up to 0.4.0 gave this ending to some attempts, and to the folders of their jobs.
 inline const std::string apart_ending = "_apart";
 
+// The user of what the cluster does by itself. No token can have this name, so that work is in
+// nobody's lists, quotas or usage.
+inline constexpr const char* cluster_user = "(cluster)";
+
 // The version that had this name when a job was submitted. It is kept while the job is pending.
 struct BoundMap {
   std::string name;
@@ -91,6 +95,8 @@ struct JobRecord {
   bool cancelled = false;
   bool passed_deadline = false;
 
+  [[nodiscard]] bool is_automatic() const { return user == cluster_user; }
+
   // A purged result is due from the moment that its job ended.
   [[nodiscard]] bool is_purged() const { return expired && due_clock_ms <= ended_clock_ms; }
 };
@@ -99,22 +105,38 @@ struct JobRecord {
 struct ListedIndex {
   std::string kind;
   std::string folder;
-  uint64_t recipe = 0;  // A checksum of its kind, its maps' versions and what was declared.
-  uint32_t maps = 1;    // That list it.
+  uint64_t recipe = 0;           // A checksum of its kind and its maps' versions.
+  std::vector<uint64_t> covers;  // One of each declared legend, and of each set's version.
+  uint32_t maps = 1;             // That it holds.
   uint64_t size_bytes = 0;
 
   bool operator==(const ListedIndex&) const = default;
 };
 
+// A set of regions, whose large ones are to have tables.
+struct DeclaredSet {
+  std::string name;
+  std::string field;
+  std::string private_to;  // Its owner, if it was private.
+
+  bool operator==(const DeclaredSet&) const = default;
+};
+
 struct Indexing {
-  bool is_wanted = false;
+  static constexpr uint64_t never = std::numeric_limits<uint64_t>::max();
+
+  bool is_wanted = false;            // A user has asked. See control/indexes/series.h.
+  std::string series;                // Empty, or what stands for its name without the numbers.
   std::vector<std::string> legends;  // Those that were declared, as JSON. The oldest is first.
+  std::vector<DeclaredSet> sets;     // Likewise.
   std::vector<ListedIndex> listed;   // At most one of each kind.
 
-  // It has lost an index, and gets a job once the ledger's clock reaches that reading.
-  bool is_due = false;
-  uint64_t due_clock_ms = 0;
-  uint32_t withdrawals = 0;  // Of faulty ones, since a user last asked.
+  uint64_t due_clock_ms = 0;  // The cluster submits no job for it before then.
+  uint32_t setbacks = 0;      // Faulty indexes and failed jobs, since a user last asked.
+  uint32_t times_wrong = 0;   // That an answer from an index was. Remembered answers depend on it.
+
+  // After a wrong answer, until a user asks again.
+  [[nodiscard]] bool is_barred() const { return due_clock_ms == never; }
 
   bool operator==(const Indexing&) const = default;
 };

@@ -38,6 +38,9 @@ void for_each_setting(auto& settings, const auto& visit) {
   visit("memory_cache_bytes", settings.memory_cache_bytes);
   visit("cors_origins", settings.cors_origins);
   visit("store_check_objects", settings.store_check_objects);
+  visit("index_min_cells", settings.index_min_cells);
+  visit("index_pause_seconds", settings.index_pause, seconds(1));
+  visit("recheck_percent", settings.recheck_percent);
   visit("s3_sources", settings.s3_sources);
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));

@@ -84,6 +84,7 @@ void Clients::submit_plain_census() {
 
 void Clients::run_errand() {
   if (fleet_.scenario.twist.is_burst && dice_.chance(0.7)) return submit_plain_census();
+  if (fleet_.scenario.twist.has_indexes && dice_.chance(0.4)) ask_for_indexes();
   if (dice_.chance(0.15)) return import_map();
   if (dice_.chance(0.05)) return delete_the_map();
   if (dice_.chance(0.05)) return delete_and_restore_the_map();
@@ -237,6 +238,28 @@ void Clients::query() {
     });
   };
   pursue(question, true);
+}
+
+// A new legend has the tables built again. Or else a worker seems to have found them faulty.
+void Clients::ask_for_indexes() {
+  const uint64_t number = ++requests_;
+  pursue([this, number, is_faulty = dice_.chance(0.3)](const Try& call) {
+    const Context& context = call.control.context;
+    if (const auto* map = find_in(context.live().maps, map_name); map && is_faulty) {
+      for (const ListedIndex& index : map->record.indexing.listed)
+        context.runner.on_bad_derived(index.folder);
+      return call.close(true);
+    }
+    Submission submission{call.caller,
+                          std::to_string(number),
+                          false,
+                          {{"raster", map_name}, {"reclass", {{"10", number}}}}};
+    submission.is_for_indexes = true;
+    call.control.admission.submit(submission, [=, this](const Result<JobStatus>& status) {
+      if (status) follow(status->job.id);
+      call.close(status || !is_passing(status.error()));
+    });
+  });
 }
 
 void Clients::list_jobs() {

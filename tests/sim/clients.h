@@ -39,6 +39,7 @@ class Clients {
   void follow(const std::string& job_id);
   void cancel(const std::string& job_id);
   void list_jobs();
+  void ask_for_indexes();
   void query();
   void import_while_the_name_comes_and_goes();
   void delete_and_restore_the_map();

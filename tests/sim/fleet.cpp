@@ -94,6 +94,7 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
       control(
           process, prover.ledger(), watched_store, driver, settings_of(fleet.scenario, number),
           surroundings_of(fleet.world, process, *store, prover, !std::exchange(note, "").empty())) {
+  if (fleet.scenario.twist.has_indexes) control.context.surroundings.index_kinds = {tables_kind};
   process.on_stop = [this] { note = "stopped"; };
   link->before_put = [this, &fleet](const auto& key) {
     return fleet.before_driver_puts(process, key);

@@ -7,6 +7,7 @@
 #include "ledger/keys.h"
 #include "sim/answers.h"
 #include "sim/ledger.h"
+#include "store/derived.h"
 #include "store/stamps.h"
 
 namespace patchcensus::sim {
@@ -125,6 +126,10 @@ void Judge::on_query_ended(const Request& request, const Result<std::string>& an
 
 void Judge::on_named(const Put& put) {
   const MapRecord map = decode_record<MapRecord>({put.key, put.value}).value().record;
+  if (const auto* now = find_in(live_.maps, map.name); now && now->record.version == map.version)
+    return on_indexing_changed(now->record, map);
+  world_.require(map.indexing.listed.empty(), "an index is its map's", "{} came with one",
+                 map.version);
   if (live_.trash.contains(map.version)) world_.note("maps restored", map.folder);
   const uint64_t asked =
       live_.trash.contains(map.version) ? commits_ : jobs_.at(map.version).accepted;
@@ -142,6 +147,29 @@ void Judge::on_named(const Put& put) {
                  map.folder);
 }
 
+void Judge::on_indexing_changed(const MapRecord& before, const MapRecord& map) {
+  world_.require(!map.indexing.is_barred(), "exact answers", "a recheck of {} differed", map.name);
+  world_.require(map.shown != absent && (before.shown == absent || before.shown == map.shown),
+                 "an index changes no revision", "{} shows another", map.version);
+  if (map.indexing.listed.size() < before.indexing.listed.size()) world_.note("indexes withdrawn");
+  for (const ListedIndex& index : map.indexing.listed) {
+    if (std::ranges::count(before.indexing.listed, index) > 0) continue;
+    world_.note("indexes listed", index.folder);
+    const Known& job = jobs_.at(index.folder.substr(indexes_area.size(), 16));
+    world_.require(
+        job.end == 0 && !job.record.cancelled && job.record.maps.at(0).version == map.version,
+        "an index is its map's", "{} is another's, or came too late", index.folder);
+    world_.require(objects_.contents.contains(index.folder + derived_head), "nothing partial",
+                   "{} was listed without a head", index.folder);
+  }
+}
+
+bool Judge::lacks_an_index() const {
+  const auto* map = find_in(live_.maps, map_name);
+  return scenario_.twist.has_indexes && map && map->record.indexing.listed.empty() &&
+         map->record.indexing.due_clock_ms <= live_.clock.record.clock_ms;
+}
+
 Request* Judge::request_of(const JobRecord& job) {
   const Json asked = Json::parse(job.request);
   const auto made_it = [&](const Request& request) {
@@ -157,6 +185,11 @@ void Judge::on_pending(const JobRecord& job) {
     world_.note(job.cancelled ? "jobs stopped" : "takeovers", job.id + " by " + job.driver);
     return world_.require(known->second.end == 0, "no state moves back", "job {} is pending again",
                           job.id);
+  }
+  if (job.kind == JobKind::index) {
+    world_.note(job.is_automatic() ? "automatic index jobs" : "index jobs", job.id);
+    jobs_[job.id] = {.record = job, .request = &for_indexes_, .began = world_.now()};
+    return;
   }
   Request& request = *request_of(job);
   world_.note("jobs", job.id + " on " + job.driver + " " + job.request);
@@ -184,7 +217,7 @@ void Judge::on_ended(const JobRecord& job) {
   if (job.state == JobState::done) {
     world_.note("jobs done", job.id);
     world_.counts["cost: milliseconds until jobs were done"] += (world_.now() - known.began) / 1ms;
-    return check_answer(known);
+    return job.kind == JobKind::index ? void() : check_answer(known);
   }
   world_.note(job.cancelled ? "jobs cancelled" : "jobs failed", job.id + " " + job.error.message);
   world_.require(is_true_reason(known), "a failure has a true reason", "job {} failed: {}", job.id,
@@ -211,6 +244,7 @@ bool Judge::is_true_reason(const Known& job) const {
     return error.message.find(words) != std::string::npos;
   };
   if (job.record.cancelled) return job.cancel_sent;
+  if (job.record.is_automatic() && mentions("Control nodes died")) return true;
   if (error.problem == Problem::damaged) return std::ranges::any_of(damaged_keys_, mentions);
   if (error.problem == Problem::conflict) {
     if (job.record.if_revision == absent) return last_named_ > job.accepted;
@@ -273,6 +307,8 @@ bool Judge::is_in_use(const std::string& key) const {
   };
   const auto needs = [&](const auto& entry) {
     const JobRecord& job = entry.second.record;
+    if (job.state == JobState::pending && job.kind == JobKind::index)
+      return holds(results_area + job.id) || holds(indexes_area + job.id);
     if (job.state == JobState::pending) {
       return std::ranges::any_of(job.maps, holds, &BoundMap::folder) || holds(job.input_folder) ||
              key == job.regions_key || holds(results_area + job.id) || holds(maps_area + job.id);
@@ -280,10 +316,14 @@ bool Judge::is_in_use(const std::string& key) const {
     return job.state == JobState::done && (!job.expired || is_restorable(job.due_clock_ms)) &&
            holds(result_folder(job.id, job.attempt));
   };
+  const auto is_of_map = [&](const auto& entry) {
+    const MapRecord& map = entry.second.record;
+    return holds(map.folder) ||
+           std::ranges::any_of(map.indexing.listed, holds, &ListedIndex::folder);
+  };
   return holds("identity/") || holds("ledger/") || key == "held" ||
          std::ranges::any_of(jobs_, needs) || std::ranges::any_of(live_.trash, is_in_trash) ||
-         std::ranges::any_of(live_.maps,
-                             [&](auto& map) { return holds(map.second.record.folder); }) ||
+         std::ranges::any_of(live_.maps, is_of_map) ||
          std::ranges::any_of(live_.uploads,
                              [&](auto& open) { return holds(upload_folder(open.first)); });
 }

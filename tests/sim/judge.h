@@ -47,6 +47,9 @@ class Judge {
   [[nodiscard]] std::string any_pending_job() const { return live_.pending.begin()->first; }
   [[nodiscard]] std::vector<std::string> keys_of_live_maps() const;
 
+  // Unless the map has its tables, or is gone, or has a pause after a failure.
+  [[nodiscard]] bool lacks_an_index() const;
+
   // The key of an object that nobody will read again, if there is one.
   [[nodiscard]] std::optional<std::string> any_garbage() const;
 
@@ -70,6 +73,7 @@ class Judge {
   void on_ended(const JobRecord& job);
   void on_trash_reviewed();
   void on_named(const Put& put);
+  void on_indexing_changed(const MapRecord& before, const MapRecord& map);
   void check_answer(const Known& job);
   [[nodiscard]] bool is_true_reason(const Known& job) const;
   [[nodiscard]] Request* request_of(const JobRecord& job);
@@ -79,6 +83,7 @@ class Judge {
   const Scenario& scenario_;
   MemoryStore& objects_;
   std::deque<Request> requests_;
+  const Request for_indexes_{};
   std::map<std::string, Known> jobs_;
   LiveRecords live_;
   std::set<std::string> damaged_keys_;

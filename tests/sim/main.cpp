@@ -95,6 +95,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads, "How many run at once");
   app.add_option("--max-failures", options.max_failures, "Stop after so many");
   app.add_flag("--burst", options.twist.is_burst, "Submit many censuses, and kill their leads");
+  app.add_flag("--indexes", options.twist.has_indexes, "Build and withdraw stored indexes");
   app.add_option_function<uint32_t>(
       "--rest", [&](uint32_t seconds) { options.twist.rest = std::chrono::seconds(seconds); },
       "Let the cluster rest for so many seconds after its import");

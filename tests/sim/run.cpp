@@ -107,6 +107,8 @@ class Run {
     };
     world_.require(await([&] { return std::ranges::all_of(fleet_.controls, has_answered); }),
                    "every call is answered", "a live control node owes a reply");
+    world_.require(await([&] { return !judge_.lacks_an_index(); }, patience_for_jobs()),
+                   "every map is indexed", "the map has no tables");
     await_jobs();
     world_.require(await([&] { return world_.now() - fleet_.lanes.last_work > 250ms; }), "no storm",
                    "workers are busy, with no job left");

@@ -74,6 +74,11 @@ Scenario draw_scenario(uint64_t seed, const Twist& twist, Dice& dice) {
     scenario.plan.fan_in = dice.one_of({5U, 64U, 64U});
     scenario.plan.pools = dice.one_of({2U, 8U});
   }
+  if (twist.has_indexes) {
+    scenario.control.index_min_cells = 1;
+    scenario.control.index_pause = dice.one_of({0ms, 0ms, 300ms});
+    scenario.control.recheck_percent = 100;
+  }
   if (seed % 2'000 == 0) {
     scenario.control_nodes = 3;
     scenario.workers = 1'000;

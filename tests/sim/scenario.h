@@ -14,6 +14,9 @@ struct Twist {
 
   // Many plain censuses come at once. Leads die in their last merge, and all workers connect again.
   bool is_burst = false;
+
+  // The cluster indexes every map and rechecks every answer, and clients ask for indexes too.
+  bool has_indexes = false;
 };
 
 struct Scenario {

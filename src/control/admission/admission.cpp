@@ -120,7 +120,7 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
   uint64_t all = 0;
   uint64_t own = 0;
   const auto count = [&](const JobRecord& job) {
-    ++all;
+    all += job.is_automatic() ? 0 : 1;
     own += job.user == user ? 1 : 0;
   };
   for (const auto& [id, job] : pending) count(job.record);

@@ -123,8 +123,10 @@ Transaction entering_of(const Proposal& proposal) {
   const JobRecord& job = proposal.job;
   Transaction entering = proposal.transaction;
   entering.puts.push_back({keys::pending + job.id, encode_record(job)});
-  for (const std::string_view user : {std::string_view(job.user), keys::everybody})
+  for (const std::string_view user : {std::string_view(job.user), keys::everybody}) {
+    if (user == keys::everybody && job.is_automatic()) continue;
     entering.puts.push_back({keys::history_entry(user, job.submitted_ms, job.id), job.id});
+  }
   return entering;
 }
 

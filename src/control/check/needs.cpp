@@ -319,7 +319,8 @@ Result<Needs> live_needs(KeyValue& ledger) {
       needs.push_back(need_of(each.record));
   }
   for (const auto& [id, each] : live.pending) {
-    if (!each.record.cancelled) add_inputs(each.record, needs);
+    if (!each.record.cancelled && each.record.kind != JobKind::index)
+      add_inputs(each.record, needs);
   }
   TRY(add_lists_of_take_over(ledger, live.clock.record.clock_ms, needs));
   Needs distinct;

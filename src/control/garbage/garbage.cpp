@@ -66,6 +66,7 @@ Result<> prolong_maps_in_use(KeyValue& ledger, const LiveRecords& live,
                              const ControlSettings& settings) {
   std::set<std::string> versions;
   for (const auto& [id, job] : live.pending) {
+    if (job.record.kind == JobKind::index) continue;
     for (const BoundMap& map : job.record.maps) versions.insert(map.version);
     if (!job.record.paged_set.empty()) versions.insert(job.record.paged_set);
     for (const BoundMap& map : job.record.further_inputs) versions.insert(map.version);
@@ -98,6 +99,7 @@ void note_uses(const LiveRecords& live, Inventory& inventory) {
   for (const auto& [id, job] : live.pending) {
     if (job.record.kind == JobKind::import)
       inventory.keys_being_imported.insert(keys::maps + job.record.map_name);
+    if (job.record.kind == JobKind::index) continue;  // It gives up a map that has lost its name.
     for (const BoundMap& map : job.record.maps) in_use.insert(map.folder);
     for (const BoundMap& map : job.record.further_inputs) in_use.insert(map.folder);
     if (!job.record.paged_set.empty()) in_use.insert(upload_folder(job.record.paged_set));

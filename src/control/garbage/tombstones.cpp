@@ -1,6 +1,5 @@
 #include "control/garbage/tombstones.h"
 
-#include "control/indexes/listing.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
 
@@ -31,9 +30,7 @@ uint64_t end_of_trash_time(const ControlSettings& settings, uint64_t clock_ms) {
 }
 
 Put tombstone_of(const Context& context, const MapRecord& map) {
-  TrashRecord item{.folder = map.folder, .map = map};
-  item.map.indexing = without_indexes(map.indexing);
-  return entry_in_trash(context, map.version, std::move(item));
+  return entry_in_trash(context, map.version, {.folder = map.folder, .map = map});
 }
 
 Put tombstone_of(const Context& context, const RegionSetRecord& set) {

@@ -5,6 +5,7 @@
 #include "control/freed_names.h"
 #include "control/garbage/hold.h"
 #include "control/garbage/tombstones.h"
+#include "control/indexes/listing.h"
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/proof/confirming.h"
@@ -73,6 +74,7 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
     item.map.name = name;
     item.map.accepted = MapRecord().accepted;
     item.map.named = item.map.shown = absent;
+    item.map.indexing = without_indexes(item.map.indexing);
     TRY(check_room_for_map(context, item.map.owner, name, 0));
     return Put{keys::maps + name, encode_record(item.map)};
   }

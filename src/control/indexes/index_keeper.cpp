@@ -2,49 +2,39 @@
 
 #include <spdlog/spdlog.h>
 
-#include "census/layers.h"
 #include "cluster/messages.h"
 #include "control/indexes/index_request.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr int64_t most_pending_index_jobs = 16;
+using namespace std::chrono_literals;
 
-// A builder whose every index is faulty must not keep the workers busy for ever.
-uint64_t pause_ms_after(uint32_t withdrawals) {
-  constexpr uint32_t without_a_pause = 3;
-  constexpr uint32_t most_doublings = 10;
-  if (withdrawals <= without_a_pause) return 0;
-  return uint64_t{60'000} << std::min(withdrawals - without_a_pause, most_doublings);
-}
+// A look at 5,000 maps takes some milliseconds, and queries can bring a thousand polls a second.
+constexpr Duration look_every = 200ms;
 
-// Empty if there is none.
-std::string folder_of_a_broken_series(const LiveRecords& live) {
-  std::map<std::string_view, uint32_t> missing;
+// An upload has no name yet, so any of the owner's may be the next year. It may also be forgotten.
+constexpr Duration longest_wait_for_an_upload = 30min;
+
+// For a series that never stops growing.
+constexpr Duration longest_wait_for_a_pause = 12h;
+
+// A history that fewer maps list than it holds. A map in the trash counts until it is purged.
+std::string history_with_a_lost_map(const LiveRecords& live) {
+  std::map<std::string_view, int64_t> missing;
   for (const auto& [name, map] : live.maps) {
     for (const ListedIndex& index : map.record.indexing.listed) {
       if (index.maps > 1) --missing.try_emplace(index.folder, index.maps).first->second;
     }
   }
-  const auto broken = std::ranges::find_if(missing, [](auto& each) { return each.second != 0; });
-  return broken == missing.end() ? "" : std::string(broken->first);
-}
-
-Transaction withdrawal_of(const LiveRecords& live, const std::string& folder, bool is_faulty) {
-  Transaction withdrawal;
-  for (const auto& [name, stored] : live.maps) {
-    if (std::ranges::count(stored.record.indexing.listed, folder, &ListedIndex::folder) == 0)
-      continue;
-    Stored<MapRecord> map = stored;
-    Indexing& indexing = map.record.indexing;
-    std::erase_if(indexing.listed, [&](const auto& index) { return index.folder == folder; });
-    indexing.is_due = true;
-    if (is_faulty)
-      indexing.due_clock_ms = live.clock.record.clock_ms + pause_ms_after(++indexing.withdrawals);
-    add_rewriting(live, map, withdrawal);
+  for (const auto& [id, item] : live.trash) {
+    if (item.record.purged || item.record.due_clock_ms <= live.clock.record.clock_ms) continue;
+    for (const ListedIndex& index : item.record.map.indexing.listed) {
+      if (const auto found = missing.find(index.folder); found != missing.end()) --found->second;
+    }
   }
-  return withdrawal;
+  const auto broken = std::ranges::find_if(missing, [](auto& each) { return each.second > 0; });
+  return broken == missing.end() ? "" : std::string(broken->first);
 }
 
 }  // namespace
@@ -54,7 +44,10 @@ IndexKeeper::IndexKeeper(Context& context) : context_(context) {
 }
 
 void IndexKeeper::on_poll() {
-  if (is_busy_) return;
+  if (is_busy_ || context_.loop.now() < next_look_) return;
+  next_look_ = context_.loop.now() + look_every;
+  find_needs();
+  note_imports();
   auto transaction = withdrawing();
   if (!transaction) transaction = submitting();
   if (!transaction) return;
@@ -63,7 +56,7 @@ void IndexKeeper::on_poll() {
   context_.ledger.transact(std::move(*transaction), [this, faulty](const Result<Answer>& answer) {
     is_busy_ = false;
     if (!answer || !answer->held || faulty.empty()) return;
-    ++context_.meters.faulty_indexes;
+    ++context_.meters.indexes.faulty;
     spdlog::warn("The index {} is missing or damaged, so it is withdrawn and built again.", faulty);
   });
 }
@@ -74,42 +67,95 @@ std::optional<Transaction> IndexKeeper::withdrawing() {
     Transaction withdrawal = withdrawal_of(live, *faulty_.begin(), /*is_faulty=*/true);
     if (withdrawal.writes()) return withdrawal;
   }
-  const std::string folder = folder_of_a_broken_series(live);
+  const std::string folder = history_with_a_lost_map(live);
   if (folder.empty()) return std::nullopt;
   return withdrawal_of(live, folder, /*is_faulty=*/false);
 }
 
-// One job, in the name of the first owner who has maps that are due.
+void IndexKeeper::find_needs() {
+  if (names_ == context_.live().names()) return;
+  names_ = context_.live().names();
+  const Instant now = context_.loop.now();
+  const auto earlier = std::exchange(needs_, {});
+  for (Series& series : all_series(*names_, context_.settings)) {
+    Need need{.due_clock_ms = UINT64_MAX, .since = now, .last_import = now};
+    for (const IndexBuild& build :
+         lacking_indexes(*names_, context_.surroundings.index_kinds, series, {&series, 1})) {
+      for (const BoundMap& map : build.maps) {
+        const Indexing& indexing = names_->maps.at(map.name).record.indexing;
+        need.due_clock_ms = std::min(need.due_clock_ms, indexing.due_clock_ms);
+      }
+    }
+    if (need.due_clock_ms == UINT64_MAX) continue;
+    for (const LiveMap map : series) need.versions += checksum(map->record.version);
+    const std::string& first = series.front()->record.name;
+    if (const auto known = earlier.find(first); known != earlier.end()) {
+      need.since = known->second.since;
+      if (known->second.versions == need.versions) need.last_import = known->second.last_import;
+    }
+    need.maps = std::move(series);
+    needs_[first] = std::move(need);
+  }
+}
+
+void IndexKeeper::note_imports() {
+  std::set<std::pair<std::string_view, std::string>> coming;
+  for (const auto& [id, job] : context_.live().pending) {
+    if (job.record.kind == JobKind::import && !needs_.empty())
+      coming.emplace(job.record.user, without_numbers(job.record.map_name));
+  }
+  for (auto& [first, need] : needs_) {
+    need.has_import = !coming.empty() &&
+                      coming.contains({need.maps.front()->record.owner, without_numbers(first)});
+    if (need.has_import) need.last_import = context_.loop.now();
+  }
+}
+
+bool IndexKeeper::is_due(const Need& need) const {
+  const LiveRecords& live = context_.live();
+  if (live.clock.record.clock_ms < need.due_clock_ms) return false;
+  const Instant now = context_.loop.now();
+  if (now - need.since >= longest_wait_for_a_pause) return true;
+  if (need.has_import || now - need.last_import < context_.settings.index_pause) return false;
+  const MapRecord& map = need.maps.front()->record;
+  return now - need.last_import >= longest_wait_for_an_upload ||
+         without_numbers(map.name) == map.name ||
+         std::ranges::none_of(live.uploads, [&](const auto& upload) {
+           return upload.second.record.user == map.owner && !upload.second.record.is_brief;
+         });
+}
+
+// Each node drives one such job at a time, for the series that has waited longest.
 std::optional<Transaction> IndexKeeper::submitting() const {
   const LiveRecords& live = context_.live();
+  if (needs_.empty() || context_.runner.cores() == 0 || !context_.proof().doubt().empty() ||
+      !context_.ledger_quota.check_ledger())
+    return std::nullopt;
   std::set<std::string_view> being_indexed;
-  int64_t jobs = 0;
   for (const auto& [id, job] : live.pending) {
     if (job.record.kind != JobKind::index) continue;
-    if (++jobs == most_pending_index_jobs) return std::nullopt;
+    if (job.record.is_automatic() && job.record.driver == context_.settings.node_name)
+      return std::nullopt;
     for (const BoundMap& map : job.record.maps) being_indexed.insert(map.version);
   }
-  std::vector<Stored<MapRecord>> due;
-  for (const auto& [name, map] : live.maps) {
-    const Indexing& indexing = map.record.indexing;
-    if (indexing.is_due && indexing.due_clock_ms <= live.clock.record.clock_ms &&
-        !being_indexed.contains(map.record.version) && due.size() < max_layers &&
-        (due.empty() || due.front().record.owner == map.record.owner))
-      due.push_back(map);
+  const auto has_job = [&](LiveMap map) { return being_indexed.contains(map->record.version); };
+  const Need* next = nullptr;
+  for (const auto& [first, need] : needs_) {
+    if ((next == nullptr || need.since < next->since) && is_due(need) &&
+        std::ranges::none_of(need.maps, has_job))
+      next = &need;
   }
-  if (due.empty() || !context_.ledger_quota.check_ledger()) return std::nullopt;
-  const std::string owner = due.front().record.owner;
-  auto proposal = index_job_for(context_, due);
-  for (; !proposal && due.size() > 1; proposal = index_job_for(context_, due))
-    due.resize(due.size() / 2);
-  if (!proposal) return std::nullopt;
-  JobRecord& job = proposal->job;
+  if (next == nullptr) return std::nullopt;
+  Proposal proposal{.job = index_job_for(next->maps)};
+  JobRecord& job = proposal.job;
   job.id = context_.surroundings.random_id();
-  job.user = owner;
+  job.user = cluster_user;
+  job.is_private = true;
   job.submitted_ms = context_.surroundings.wall_clock_ms();
   job.driver = context_.settings.node_name;
   job.admitted_by = format_version;
-  return entering_of(*proposal);
+  add_rewriting(live, *next->maps.front(), proposal.transaction);  // So no other node's job holds.
+  return entering_of(proposal);
 }
 
 }  // namespace patchcensus

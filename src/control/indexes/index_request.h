@@ -11,9 +11,8 @@ namespace patchcensus {
 [[nodiscard]] Result<Proposal> propose_index(const Context& context, const Caller& caller,
                                              Json request);
 
-// A job for these maps, whose `indexing` may have been changed, and for the rest of their series.
-[[nodiscard]] Result<Proposal> index_job_for(const Context& context,
-                                             std::vector<Stored<MapRecord>> maps);
+// Only what follows from the maps.
+[[nodiscard]] JobRecord index_job_for(std::span<const LiveMap> maps);
 
 // Whether an older job is indexing one of its maps. It may leave nothing to do.
 [[nodiscard]] bool awaits_older_index_job(const LiveRecords& live, const Stored<JobRecord>& job);

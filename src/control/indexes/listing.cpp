@@ -1,7 +1,6 @@
 #include "control/indexes/listing.h"
 
-#include <fmt/ranges.h>
-
+#include "control/indexes/declared_sets.h"
 #include "control/maps.h"
 #include "ledger/keys.h"
 #include "store/promised.h"
@@ -9,32 +8,46 @@
 namespace patchcensus {
 namespace {
 
-IndexBuild build_for(const std::string& kind, std::span<const LiveMap> maps) {
+using namespace std::chrono_literals;
+
+constexpr Duration longest_pause_of_indexing = 24h;
+constexpr Duration pause_after_a_failed_job = 10min;
+constexpr Duration pause_after_faulty_indexes = 2min;
+constexpr uint32_t faulty_indexes_without_a_pause = 3;
+
+// A builder that always fails, or whose every index is faulty, must not keep the workers busy.
+void put_off(const LiveRecords& live, Indexing& indexing, Duration pause, uint32_t doublings) {
+  pause = std::min(pause * (1 << std::min(doublings, 10U)), longest_pause_of_indexing);
+  indexing.due_clock_ms = std::max(indexing.due_clock_ms, live.clock.record.clock_ms + pause / 1ms);
+}
+
+IndexBuild build_for(const LiveRecords& live, const std::string& kind,
+                     std::span<const LiveMap> maps) {
   IndexBuild build{kind};
-  const auto legends =
-      kind == tables_kind ? maps.front()->record.indexing.legends : std::vector<std::string>();
-  build.request = fmt::format(R"({{"legends":[{}]}})", fmt::join(legends, ","));
-  std::string recipe = kind + build.request;
+  std::string recipe = kind;
   for (const LiveMap map : maps) {
     build.maps.push_back({map->record.name, map->record.version, map->record.folder});
     recipe += map->record.version;
   }
   build.recipe = checksum(recipe);
+  if (kind != tables_kind) return build;
+  const Indexing& indexing = maps.front()->record.indexing;
+  build.legends = indexing.legends;
+  for (const std::string& legend : build.legends) build.covers.push_back(checksum(legend));
+  for (const DeclaredSet& set : indexing.sets) {
+    const RegionSetRecord* const present = present_set(live, set);
+    if (present == nullptr) continue;
+    build.sets.push_back(set);
+    build.covers.push_back(checksum(present->upload_id + set.field));
+  }
   return build;
 }
 
-// Each has several maps, in the order of their names.
-std::vector<std::vector<LiveMap>> series_among(std::vector<LiveMap> maps) {
-  std::ranges::sort(maps, {}, [](LiveMap map) { return map->record.name; });
-  std::vector<std::vector<LiveMap>> all;
-  for (const LiveMap map : maps) {
-    const auto own = std::ranges::find_if(all, [&](const auto& series) {
-      return are_one_series(series.front()->record, map->record);
-    });
-    (own == all.end() ? all.emplace_back() : *own).push_back(map);
-  }
-  std::erase_if(all, [](const auto& series) { return series.size() < 2; });
-  return all;
+// It may cover more, so a set that is deleted costs no build.
+bool is_as_good(const ListedIndex& index, const IndexBuild& build) {
+  return index.recipe == build.recipe && std::ranges::all_of(build.covers, [&](uint64_t each) {
+           return std::ranges::count(index.covers, each) > 0;
+         });
 }
 
 // Indexes have an allowance of their own, so that they never keep a map from being imported or
@@ -64,6 +77,14 @@ LiveMap still_named(const LiveRecords& live, const BoundMap& map) {
   return found != nullptr && found->record.version == map.version ? found : nullptr;
 }
 
+std::vector<LiveMap> those_still_named(const LiveRecords& live, std::span<const BoundMap> maps) {
+  std::vector<LiveMap> found;
+  for (const BoundMap& bound : maps) {
+    if (const LiveMap map = still_named(live, bound)) found.push_back(map);
+  }
+  return found;
+}
+
 std::vector<Derived> derived_of(const LiveRecords& live, const BoundMap& map) {
   std::vector<Derived> derived;
   if (const LiveMap found = still_named(live, map)) {
@@ -84,28 +105,24 @@ void add_derived(const LiveRecords& live, std::span<const Stored<MapRecord>> map
   }
 }
 
-bool are_one_series(const MapRecord& one, const MapRecord& other) {
-  return one.owner == other.owner && one.shape == other.shape && one.transform == other.transform;
-}
-
-std::vector<IndexBuild> lacking_indexes(const Context& context, const JobRecord& job,
+std::vector<IndexBuild> lacking_indexes(const LiveRecords& live, const std::set<std::string>& kinds,
+                                        std::span<const LiveMap> maps,
+                                        std::span<const Series> series,
                                         const std::set<std::string>& faulty) {
-  std::vector<LiveMap> maps;
-  for (const BoundMap& bound : job.maps) {
-    if (const LiveMap map = still_named(context.live(), bound)) maps.push_back(map);
-  }
   std::vector<IndexBuild> lacking;
   const auto add_unless_listed = [&](const std::string& kind, std::span<const LiveMap> own) {
-    if (!context.surroundings.index_kinds.contains(kind)) return;
-    IndexBuild build = build_for(kind, own);
+    if (!kinds.contains(kind)) return;
+    IndexBuild build = build_for(live, kind, own);
     const auto lists_it = [&](LiveMap map) {
       return std::ranges::any_of(map->record.indexing.listed, [&](const ListedIndex& index) {
-        return index.recipe == build.recipe && !faulty.contains(index.folder);
+        return is_as_good(index, build) && !faulty.contains(index.folder);
       });
     };
     if (!std::ranges::all_of(own, lists_it)) lacking.push_back(std::move(build));
   };
-  for (const auto& series : series_among(maps)) add_unless_listed(history_kind, series);
+  for (const Series& each : series) {
+    if (each.size() > 1) add_unless_listed(history_kind, each);
+  }
   for (const LiveMap& map : maps) add_unless_listed(tables_kind, {&map, 1});
   return lacking;
 }
@@ -116,7 +133,8 @@ Result<Transaction> listing_of(const Context& context, const Stored<JobRecord>& 
   std::string owner;
   for (const BoundMap& bound : build.maps) {
     const LiveMap found = still_named(context.live(), bound);
-    if (found == nullptr) return fail(Problem::not_found, "The map has lost its name.");
+    if (found == nullptr || found->record.indexing.is_barred())
+      return fail(Problem::not_found, "The map has lost its name, or its right to indexes.");
     Stored<MapRecord> map = *found;
     std::vector<ListedIndex>& listed = map.record.indexing.listed;
     if (std::ranges::count(listed, index.folder, &ListedIndex::folder) > 0)
@@ -130,6 +148,60 @@ Result<Transaction> listing_of(const Context& context, const Stored<JobRecord>& 
   return listing;
 }
 
+Transaction withdrawal_of(const LiveRecords& live, const std::string& folder, bool is_faulty) {
+  Transaction withdrawal;
+  for (const auto& [name, stored] : live.maps) {
+    if (std::ranges::count(stored.record.indexing.listed, folder, &ListedIndex::folder) == 0)
+      continue;
+    Stored<MapRecord> map = stored;
+    Indexing& indexing = map.record.indexing;
+    std::erase_if(indexing.listed, [&](const auto& index) { return index.folder == folder; });
+    if (is_faulty && indexing.setbacks++ >= faulty_indexes_without_a_pause) {
+      put_off(live, indexing, pause_after_faulty_indexes,
+              indexing.setbacks - 1 - faulty_indexes_without_a_pause);
+    }
+    add_rewriting(live, map, withdrawal);
+  }
+  return withdrawal;
+}
+
+Transaction barring_of(const LiveRecords& live, std::span<const BoundMap> maps,
+                       std::span<const std::vector<Derived>> derived) {
+  std::set<std::string_view> folders;
+  for (const auto& of_map : derived) {
+    for (const Derived& index : of_map) folders.insert(index.folder);
+  }
+  const auto is_suspect = [&](const ListedIndex& index) { return folders.contains(index.folder); };
+  Transaction barring;
+  for (const auto& [name, stored] : live.maps) {
+    if (std::ranges::count(maps, stored.record.version, &BoundMap::version) == 0 &&
+        std::ranges::none_of(stored.record.indexing.listed, is_suspect))
+      continue;
+    Stored<MapRecord> map = stored;
+    Indexing& indexing = map.record.indexing;
+    indexing.listed.clear();
+    indexing.due_clock_ms = Indexing::never;
+    ++indexing.times_wrong;
+    add_rewriting(live, map, barring);
+  }
+  return barring;
+}
+
+// The job may have failed on a history, which the rest of the series lacks too.
+void add_pause_of_maps(const Context& context, const JobRecord& job, Transaction& ending) {
+  const LiveRecords& live = context.live();
+  std::vector<LiveMap> maps = those_still_named(live, job.maps);
+  const std::vector<Series> series = series_with(maps, live, context.settings);
+  if (series.size() == 1) maps = series.front();
+  for (const LiveMap stored : maps) {
+    Stored<MapRecord> map = *stored;
+    Indexing& indexing = map.record.indexing;
+    put_off(live, indexing, job.cancelled ? longest_pause_of_indexing : pause_after_a_failed_job,
+            indexing.setbacks++);
+    add_rewriting(live, map, ending);
+  }
+}
+
 void add_rewriting(const LiveRecords& live, const Stored<MapRecord>& map,
                    Transaction& transaction) {
   Transaction own = rewriting_of(live, map, shown_revision(&map));
@@ -138,8 +210,19 @@ void add_rewriting(const LiveRecords& live, const Stored<MapRecord>& map,
 }
 
 Indexing without_indexes(const Indexing& indexing) {
-  return {
-      .is_wanted = indexing.is_wanted, .legends = indexing.legends, .is_due = indexing.is_wanted};
+  return {.is_wanted = indexing.is_wanted,
+          .series = indexing.series,
+          .legends = indexing.legends,
+          .sets = indexing.sets,
+          .times_wrong = indexing.times_wrong};
+}
+
+Result<> remove_scratch(Store& store, const std::string& folder) {
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  for (const ObjectInfo& object : objects) {
+    if (object.key.starts_with(folder + "scratch")) TRY(store.remove(object.key));
+  }
+  return {};
 }
 
 Result<uint64_t> bytes_of_index(Store& store, const std::string& folder) {

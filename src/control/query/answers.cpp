@@ -2,11 +2,11 @@
 
 #include <cmath>
 #include <numeric>
-#include "control/indexes/listing.h"
 
 #include "analyses/whole_query.h"
 #include "census/landmarks.h"
 #include "cluster/underpriced.h"
+#include "control/indexes/listing.h"
 
 namespace patchcensus {
 namespace {
@@ -170,8 +170,9 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
   std::vector<Waiter> waiters;  // The first has ordered it.
   std::string account;          // Whose share it takes.
   QueryQueue::Ticket ticket;
-  std::string landmarks;  // Of each layer, for its order to carry.
-  std::string id;         // Empty until its turn.
+  std::vector<std::vector<Derived>> derived;  // As its order had them.
+  std::string landmarks;                      // Of each layer, for its order to carry.
+  std::string id;                             // Empty until its turn.
   bool is_over = false;
   std::string traceparent;
   Instant ordered = answers.context_.loop.now();
@@ -188,6 +189,9 @@ Answers::Answers(Context& context)
   context.runner.on_store_wait = [this](const std::string& id) {
     if (const auto piece = started_.find(id); piece != started_.end())
       piece->second->ticket.reset();
+  };
+  context.rechecks.leave_queries_idle_cores = [this] {
+    return pieces_ <= context_.runner.cores() / 4;
   };
 }
 
@@ -378,6 +382,7 @@ void Answers::start(const std::shared_ptr<Piece>& piece) {
   Order order = piece->plan->order_of(*piece);
   order.carried += piece->landmarks;
   add_derived(context_.live(), piece->plan->placing->resolved.maps, order);
+  piece->derived = order.derived;
   order.job_id = piece->id = "query-" + context_.surroundings.random_id();
   started_[piece->id] = piece.get();
   order.submitted_ms = context_.surroundings.wall_clock_ms();
@@ -435,6 +440,7 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
     if (!is_short || !is_worth_remembering(plan)) continue;
     remembered_.put(plan.key, *layers.back(), ceil<Duration>(took / piece.layers.size()));
   }
+  if (!is_landmarks) offer_for_a_recheck(piece, outcome.trace, layers);
   for (const Waiter& waiter : piece.waiters) {
     const auto gathering = waiter.gathering.lock();
     if (!gathering) continue;
@@ -447,6 +453,28 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
     }
     reply_if_over(*gathering);
   }
+}
+
+// One of its layers, which is then cut by place if it can be, as it may be a continent.
+void Answers::offer_for_a_recheck(const Piece& piece, const Trace& trace,
+                                  const WholeLayers& layers) {
+  const Resolved& resolved = piece.plan->placing->resolved;
+  if (trace.routes.empty() || resolved.maps_per_layer() > 1) return;
+  const auto& [folder, kind] = trace.routes[queries_ordered_ % trace.routes.size()];
+  const auto layer = std::ranges::find(piece.layers, folder, [&](size_t each) -> auto& {
+    return resolved.maps[each].record.folder;
+  });
+  if (layer == piece.layers.end()) return;
+  const size_t number = layer - piece.layers.begin();
+  const LayerPlan& plan = piece.layer(number);
+  if ((!plan.can_be_cut && !plan.landscape.empty()) || !context_.rechecks.wants_one_from(kind))
+    return;
+  Order order = piece.plan->order_of({.layers = {*layer}});
+  if (plan.can_be_cut) order.form = OrderForm::query_in_parts;
+  order.derived = {piece.derived[number]};
+  const MapRecord& map = resolved.maps[*layer].record;
+  context_.rechecks.offer(
+      kind, {std::move(order), {{map.name, map.version, map.folder}}, {layers[number]}});
 }
 
 void Answers::on_failure(const Piece& piece, const Error& error) {

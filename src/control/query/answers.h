@@ -99,6 +99,7 @@ class Answers {
   void withdraw(Piece& piece);
   [[nodiscard]] bool is_worth_remembering(const LayerPlan& layer);
   void on_outcome(const Piece& piece, Outcome outcome);
+  void offer_for_a_recheck(const Piece& piece, const Trace& trace, const WholeLayers& layers);
   void on_failure(const Piece& piece, const Error& error);
 
   Context& context_;

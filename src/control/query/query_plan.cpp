@@ -166,6 +166,11 @@ std::string own_part_of_request(const Resolved& resolved, size_t layer) {
   return resolved.maps[layer].record.legend + name_of_layer(resolved.request, layer, "");
 }
 
+// What was remembered before an index proved wrong may be wrong too.
+std::string key_of_map(const MapRecord& map) {
+  return map.folder + std::to_string(map.indexing.times_wrong);
+}
+
 // A worker computes a layer from its order, its polygons and the folders of its maps, which never
 // change. So the key is all of those as the worker gets them, and no option can be forgotten.
 Result<> add_keys(QueryPlan& plan) {
@@ -184,7 +189,7 @@ Result<> add_keys(QueryPlan& plan) {
       if (is_new) polygons->second = sha256_of(encode(*order.regions));
       hash = sha256_of(encode(Task{.order = std::move(order)}) + polygons->second);
     }
-    plan.layers[layer].key = hash + maps[layer].record.folder;
+    plan.layers[layer].key = hash + key_of_map(maps[layer].record);
   }
   return {};
 }
@@ -340,7 +345,7 @@ QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers) const {
     }
     plan.layers[number] = like;
     plan.layers[number].key =
-        layer.key.empty() ? "" : like.key + resolved.maps[number].record.folder;
+        layer.key.empty() ? "" : like.key + key_of_map(resolved.maps[number].record);
     cost += like.cost;
   }
   plan.is_small = is_small && cost <= little_cost;

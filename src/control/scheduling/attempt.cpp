@@ -162,8 +162,10 @@ void Attempt::compute() {
   computing_ = true;
   // Each computation has a folder of its own, which no late write of an earlier one can reach.
   name_ = context_.surroundings.random_id();
+  const Order ordered = order();
+  derived_ = ordered.derived;
   context_.runner.start(
-      order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
+      ordered, while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
 }
 
 void Attempt::stop() {
@@ -213,7 +215,7 @@ Activity Attempt::activity() const {
                           ? Activity{context_.runner.progress(id), context_.runner.waiting_for(id)}
                           : Activity{result_ ? 1.0 : 0.0, stuck_on_};
   if (indexes_.lacking > 0) {
-    const auto built = static_cast<double>(indexes_.built.size());
+    const auto built = static_cast<double>(indexes_.over.size());
     activity.progress =
         (built + activity.progress) / (built + static_cast<double>(indexes_.lacking));
   }
@@ -262,21 +264,43 @@ Duration Attempt::stuck_for() const {
 
 void Attempt::on_outcome(Result<Outcome> outcome) {
   computing_ = false;
+  if (!outcome && job_.record.kind == JobKind::index) return on_index_failed(outcome.error());
   if (!outcome) return on_failure(outcome.error());
   Json& document = outcome->document;
   document["run"]["seconds"] =
       std::chrono::duration<double>(context_.loop.now() - started_).count();
-  context_.meters.on_computed(document["run"]);
-  context_.usage.count_computing(job_.record.user, document["run"]);
+  if (job_.record.is_automatic()) {
+    context_.meters.indexes.core_seconds += document["run"].value("core_seconds", 0.0);
+  } else {
+    context_.meters.on_computed(document["run"]);
+    context_.usage.count_computing(job_.record.user, document["run"]);
+  }
   if (job_.record.kind == JobKind::index) {
     indexes_.core_seconds += document["run"].value("core_seconds", 0.0);
     return measure_index();
   }
+  offer_for_a_recheck(*outcome);
   if (!job_.record.is_by_admin)
     hide_use_of_caches(document["run"],
                        Json::parse(json_of_request(job_.record.request), nullptr, false));
   result_ = std::make_shared<const Outcome>(std::move(*outcome));
   save();
+}
+
+// Only a job whose workers store nothing, and that needs no upload, can be run again after its end.
+// Whatever its passes leave to each other goes to a folder that the collector takes for garbage.
+void Attempt::offer_for_a_recheck(const Outcome& outcome) {
+  const JobRecord& job = job_.record;
+  if (std::ranges::all_of(derived_, &std::vector<Derived>::empty) || may_have_parts(job) ||
+      !job.request_key.empty() || !job.further_inputs.empty() ||
+      Json::parse(json_of_request(job.request), nullptr, false).contains("no_reuse") ||
+      !context_.rechecks.wants_one_from("job"))
+    return;
+  Order again = order();
+  again.derived = derived_;
+  again.output_folder = index_folder(job.id, name_);
+  again.probe_folder.clear();
+  context_.rechecks.offer("job", {std::move(again), job.maps, whole_layers_of(outcome)});
 }
 
 void Attempt::save() {

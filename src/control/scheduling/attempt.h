@@ -15,6 +15,8 @@
 
 namespace patchcensus {
 
+class PlacedSets;
+
 // Destroying it abandons the attempt. What is already on its way to the ledger may still commit.
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
@@ -22,6 +24,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   void start();
   void stop();
+
+  // An index job goes on with its other maps, if one has been deleted or replaced.
+  void stop_index_of_lost_map();
 
   // It is moot once the job's record is no longer at this revision.
   [[nodiscard]] Revision fence() const { return job_.revision; }
@@ -38,6 +43,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] bool is_reading_own_input() const {
     return computing_ || is_loading_request_ || !last_stray_.empty();
   }
+
+  [[nodiscard]] bool is_automatic() const { return job_.record.is_automatic(); }
 
   // Its result has been written, and it waits only for the proof and the ledger.
   [[nodiscard]] bool is_ending() const { return is_ending_; }
@@ -62,6 +69,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   void compute();
   void on_outcome(Result<Outcome> outcome);
+  void offer_for_a_recheck(const Outcome& outcome);
   void save();
   void prove_saved();
   void prove_map_saved();
@@ -77,9 +85,16 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // attempt_at_indexes.cpp
   void look_at_listed_indexes();
   void build_next_index();
+  void place_next_set();
+  void on_unfit_set(const DeclaredSet& set, const Error& cause);
+  void forget_set(const DeclaredSet& set);
   [[nodiscard]] Order order_of_index() const;
+  [[nodiscard]] bool has_index_lost_a_map() const;
+  void on_index_failed(const Error& error);
   void measure_index();
   void list_index(const ListedIndex& index);
+  void change_maps(Transaction change, const std::function<void()>& then,
+                   const std::function<void()>& again);
   void on_listed(const ListedIndex& index);
 
   // A callback that does nothing once this attempt is gone.
@@ -93,11 +108,15 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // How far an index job has come in this attempt.
   struct Indexes {
     bool has_looked = false;
-    std::set<std::string> faulty;  // Listed folders that the store lacks in part.
-    IndexBuild build;              // The present one.
-    size_t lacking = 0;            // With that one.
-    std::set<uint64_t> built;      // Their recipes.
-    uint64_t cells = 0;            // Of those.
+    std::set<std::string> faulty;           // Listed folders that the store lacks in part.
+    IndexBuild build;                       // The present one.
+    size_t lacking = 0;                     // With that one.
+    std::vector<std::string> keys_of_sets;  // Of that one's, as far as they are placed.
+    std::shared_ptr<PlacedSets> placed_sets;
+    std::set<uint64_t> tried_once;  // These two by IndexBuild::id.
+    std::set<uint64_t> over;        // Listed, or given up.
+    std::optional<Error> failure;   // The first.
+    uint64_t cells = 0;             // Of those that were listed.
     double core_seconds = 0;
     Json report = Json::array();
   };
@@ -107,7 +126,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Stored<JobRecord> job_;
   std::string request_;  // All of it, once a long one has been loaded.
   std::string name_;
-  std::string stamp_;  // From the last proof.
+  std::vector<std::vector<Derived>> derived_;  // As its order has them.
+  std::string stamp_;                          // From the last proof.
   Instant started_;
   bool is_loading_request_ = false;
   bool computing_ = false;

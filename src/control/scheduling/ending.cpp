@@ -19,7 +19,7 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   Transaction transaction{
       .conditions = {{keys::pending + ended.id, fence}, clock_is_unmoved(context.live())},
       .puts = {{keys::ended + ended.id, encode_record(ended)}},
-      .may_be_batched = ended.kind != JobKind::import};
+      .may_be_batched = ended.kind != JobKind::import && ended.kind != JobKind::index};
   remove_live(transaction, keys::pending + ended.id);
   for (const std::string& upload_id : uploads_of(ended)) {
     transaction.puts.push_back(tombstone_of_upload(
@@ -76,7 +76,9 @@ Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& jo
   if (std::string& reason = ended.error.message; reason.size() > max_reason_bytes) {
     reason.replace(max_reason_bytes / 2, reason.size() - max_reason_bytes, "...");
   }
-  return ending(context, std::move(ended), job.revision);
+  Transaction transaction = ending(context, std::move(ended), job.revision);
+  if (job.record.kind == JobKind::index) add_pause_of_maps(context, job.record, transaction);
+  return transaction;
 }
 
 Transaction cancelling(Stored<JobRecord> job, const std::string& by_user) {

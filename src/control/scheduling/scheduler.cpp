@@ -90,13 +90,15 @@ bool Scheduler::is_fit() const {
   return has_workers() && std::ranges::none_of(attempts_, [&](const auto& entry) {
            const auto& [id, attempt] = entry;
            return attempt->stuck_for() > store_patience &&
+                  !(has_store && attempt->is_automatic()) &&
                   !(has_store && attempt->is_reading_own_input() && id != isolating_);
          });
 }
 
 bool Scheduler::has_stuck_job() const {
-  return std::ranges::any_of(
-      attempts_, [](const auto& entry) { return entry.second->stuck_for() > store_patience; });
+  return std::ranges::any_of(attempts_, [](const auto& entry) {
+    return entry.second->stuck_for() > store_patience && !entry.second->is_automatic();
+  });
 }
 
 bool Scheduler::is_mine(const JobRecord& job) const {
@@ -240,6 +242,7 @@ void Scheduler::on_poll() {
   if (crashing_) return;
   workers_ = context_.runner.live_workers().size();
   start_announced_jobs();
+  for (const auto& [id, attempt] : attempts_) attempt->stop_index_of_lost_map();
   note_setbacks();
   fail_convicted_jobs();
   if (is_fit()) {
@@ -317,8 +320,14 @@ void Scheduler::note_setbacks() {
   }
 }
 
+// To run alone, a job of the cluster's own would hold up those of users. It is tried again later.
 void Scheduler::fail_convicted_jobs() {
-  for (const auto& [id, error] : setbacks_.verdicts()) {
+  std::map<std::string, Error> verdicts = setbacks_.verdicts();
+  for (const std::string& id : setbacks_.suspects()) {
+    if (context_.live().pending.at(id).record.is_automatic())
+      verdicts[id] = {Problem::failed, "Control nodes died while they drove this job."};
+  }
+  for (const auto& [id, error] : verdicts) {
     Stored<JobRecord> job = context_.live().pending.at(id);
     if (job.record.cancelled || !failing_.insert(id).second) continue;
     job.record.passed_deadline = setbacks_.has_passed_deadline(id);
@@ -348,7 +357,7 @@ bool Scheduler::isolate_a_suspect() {
   const LiveRecords& live = context_.live();
   const auto may_take = [&](const std::string& id) {
     const auto* job = find_in(live.pending, id);
-    return job && !job->record.cancelled &&
+    return job && !job->record.cancelled && !job->record.is_automatic() &&
            (is_mine(job->record) || is_orphan(job->record) || is_kept_from_store(job->record) ||
             claiming_.contains(id));
   };

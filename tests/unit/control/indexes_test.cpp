@@ -12,6 +12,8 @@ using Names = std::vector<std::string>;
 
 class IndexesTest : public CollectorTest {
  protected:
+  IndexesTest() { settings.index_pause = {}; }
+
   Node& indexing_node() {
     Node& node = add_node();
     node.control.context.surroundings.index_kinds = {tables_kind, history_kind};
@@ -34,6 +36,7 @@ class IndexesTest : public CollectorTest {
     run_until([&] { return node.runner.orders.contains(id); });
     const HeldOrders::Held held = node.runner.orders.extract(id).mapped();
     EXPECT_TRUE(store->put(held.order.output_folder + "part", "12345"));
+    EXPECT_TRUE(store->put(held.order.output_folder + "scratch-0", "gone"));
     EXPECT_TRUE(store->put(held.order.output_folder + derived_head, "678"));
     held.done(Outcome());
     return held.order;
@@ -67,6 +70,18 @@ class IndexesTest : public CollectorTest {
     const auto& listed = map(node, name).record.indexing.listed;
     const auto index = std::ranges::find(listed, kind, &ListedIndex::kind);
     return index == listed.end() ? "" : index->folder;
+  }
+
+  // Long enough for the keeper to look several times.
+  void expect_no_job(Node& node) {
+    let_a_round_pass();
+    for (const auto& [id, job] : node.control.context.live().pending)
+      EXPECT_NE(job.record.kind, JobKind::index);
+  }
+
+  void fail_next_order(Node& node, const std::string& id, const std::string& reason) {
+    run_until([&] { return node.runner.orders.contains(id); });
+    node.runner.orders.extract(id).mapped().done(fail(Error{Problem::failed, reason}));
   }
 
   void remove(Node& node, const std::string& name) {
@@ -121,18 +136,17 @@ TEST_F(IndexesTest, ACensusIsToldOfTheIndexesOfItsMap) {
   EXPECT_EQ(node.runner.orders.at(id).order.derived, std::vector<std::vector<Derived>>{tables});
 }
 
-TEST_F(IndexesTest, AnIndexIsListedOnlyForTheVersionThatItWasBuiltFrom) {
+TEST_F(IndexesTest, TheBuildingStopsWhenItsMapIsReplacedAndTheNewVersionGetsAJob) {
   Node& node = indexing_node();
   import(node, "land");
   const std::string id = ask(node, {{"raster", "land"}});
   run_until([&] { return node.runner.orders.contains(id); });
   import(node, "land");
-  const Order stale = build(node, id);
   EXPECT_EQ(end_of(node, id).state, JobState::done);
+  EXPECT_FALSE(node.runner.orders.contains(id));
   EXPECT_EQ(folder(node, "land", tables_kind), "");
 
   EXPECT_EQ(build(node, next_job(node)).map_folders, Names{map(node, "land").record.folder});
-  run_until([&] { return !stored(stale.output_folder); });
 }
 
 TEST_F(IndexesTest, AnotherNodeGoesOnWithWhatIsLeftAndAZombieListsNothing) {
@@ -166,7 +180,7 @@ TEST_F(IndexesTest, AFaultyIndexIsWithdrawnAndBuiltAgainButNotForEver) {
     run_until([&] { return !stored(faulty); });
   }
   EXPECT_TRUE(node.control.context.live().pending.empty());
-  EXPECT_EQ(node.control.context.meters.faulty_indexes, 4U);
+  EXPECT_EQ(node.control.context.meters.indexes.faulty, 4U);
   EXPECT_EQ(build_all(node, ask(node, {{"raster", "land"}})), Names{"tables"});
 }
 
@@ -191,6 +205,7 @@ TEST_F(IndexesTest, ADeletedYearLeavesTheHistoryAndARestoredOneJoinsItAgain) {
 
   remove(node, "y3");
   const std::string rebuilding = next_job(node);
+  EXPECT_EQ(folder(node, "y1", history_kind), history);
   EXPECT_EQ(build(node, rebuilding).map_folders.size(), 2U);
   EXPECT_EQ(build_all(node, rebuilding), Names{});
   run_until([&] { return !stored(history) && !stored(tables); });
@@ -213,6 +228,119 @@ TEST_F(IndexesTest, ANewYearLeavesTheOldHistoryListedUntilTheNewOneIsWhole) {
   EXPECT_EQ(build(node, id).map_folders.size(), 3U);
   EXPECT_EQ(build_all(node, id), Names{"tables"});
   run_until([&] { return !stored(old); });
+}
+
+TEST_F(IndexesTest, AHistoryGoesWithTheCellsOfAnyOfItsMaps) {
+  Node& node = indexing_node();
+  for (const char* name : {"y1", "y2"}) import(node, name);
+  build_all(node, ask(node, {{"raster", "y*"}}));
+  const std::string history = folder(node, "y1", history_kind);
+  remove(node, "y2");
+  run_until([&] { return !stored(history); });
+  EXPECT_EQ(folder(node, "y1", history_kind), "");
+  EXPECT_NE(folder(node, "y1", tables_kind), "");
+}
+
+TEST_F(IndexesTest, ASeriesIsIndexedByItselfOnceItIsLargeEnoughAndNoYearIsComing) {
+  settings.index_min_cells = 3 * 2000 * 2000;
+  Node& node = indexing_node();
+  for (const char* name : {"y9", "y10", "other"}) import(node, name);
+  expect_no_job(node);
+
+  const Json last{{"name", "y12"}, {"synth", {{"size", {2000, 2000}}}}};
+  const std::string coming = submit(node, {admin, "", true, last}).value().job.id;
+  import(node, "y11");
+  expect_no_job(node);
+  finish(node, coming);
+
+  const std::string id = next_job(node);
+  Names folders;
+  for (const char* name : {"y9", "y10", "y11", "y12"})
+    folders.push_back(map(node, name).record.folder);
+  const Order history = build(node, id);
+  EXPECT_EQ(history.map_folders, folders);
+  EXPECT_EQ(history.user, cluster_user);
+  EXPECT_EQ(build_all(node, id), Names(4, "tables"));
+  expect_no_job(node);
+}
+
+TEST_F(IndexesTest, NoJobComesBeforeThePauseIsOver) {
+  settings.index_min_cells = 1;
+  settings.index_pause = std::chrono::hours(1);
+  Node& node = indexing_node();
+  import(node, "land");
+  expect_no_job(node);
+  node.control.context.settings.index_pause = {};
+  EXPECT_EQ(build_all(node, next_job(node)), Names{"tables"});
+}
+
+TEST_F(IndexesTest, MapsOfOtherNamesShareAHistoryOnlyIfTheyAreNamedTogether) {
+  Node& node = indexing_node();
+  for (const char* name : {"y1", "y2", "plan"}) import(node, name);
+  EXPECT_EQ(build_all(node, ask(node, {{"raster", "plan"}})), Names{"tables"});
+  EXPECT_EQ(build_all(node, ask(node, {{"raster", "y*"}})).size(), 3U);
+  EXPECT_EQ(folder(node, "plan", history_kind), "");
+  EXPECT_EQ(build_all(node, ask(node, {{"raster", "*"}})), Names{"history"});
+  EXPECT_EQ(folder(node, "plan", history_kind), folder(node, "y1", history_kind));
+  expect_no_job(node);
+}
+
+TEST_F(IndexesTest, AnIndexThatFailsHoldsUpNoOtherAndIsNotTriedAgainAtOnce) {
+  settings.index_min_cells = 2 * 2000 * 2000;
+  Node& node = indexing_node();
+  for (const char* name : {"y1", "y2"}) import(node, name);
+  const std::string id = next_job(node);
+  fail_next_order(node, id, "No history.");
+  for (int year = 0; year < 2; ++year) EXPECT_EQ(build(node, id).kind, "tables");
+  EXPECT_EQ(end_of(node, id).error.message, "No history.");
+  expect_no_job(node);
+  EXPECT_EQ(node.control.context.meters.indexes.jobs.failed, 1U);
+  EXPECT_EQ(node.control.context.meters.kinds[JobKind::index].failed, 0U);
+  EXPECT_EQ(build_all(node, ask(node, {{"raster", "y1"}})), Names{"history"});
+}
+
+TEST_F(IndexesTest, TheClusterDoesNotUndoACancellation) {
+  Node& node = indexing_node();
+  import(node, "land");
+  const std::string id = ask(node, {{"raster", "land"}});
+  ASSERT_TRUE(await<JobStatus>([&](auto reply) { node.control.jobs.cancel(admin, id, reply); }));
+  expect_no_job(node);
+}
+
+TEST_F(IndexesTest, AnAnswerThatTheCellsContradictCostsASeriesItsIndexesUntilAUserAsks) {
+  settings.recheck_percent = 100;
+  Node& node = indexing_node();
+  for (const char* name : {"land", "land2"}) import(node, name);
+  build_all(node, ask(node, {{"raster", "land*"}}));
+  const auto answer_next_order = [&](int patches) {
+    run_until([&] { return !node.runner.orders.empty(); });
+    const auto held = node.runner.orders.extract(node.runner.orders.begin()).mapped();
+    held.done(Outcome{.document = {{"np", patches}, {"run", Json::object()}}});
+    return held.order;
+  };
+  const IndexMeters& meters = node.control.context.meters.indexes;
+  for (const int from_the_cells : {7, 8}) {
+    ASSERT_TRUE(submit_census(node));
+    answer_next_order(7);
+    const Order again = answer_next_order(from_the_cells);
+    EXPECT_TRUE(again.derived.empty() && again.gives_way);
+    EXPECT_EQ(Json::parse(again.request)["no_reuse"], true);
+    run_until([&] { return meters.rechecks_equal == 1; });
+  }
+  run_until([&] { return map(node, "land2").record.indexing.listed.empty(); });
+  EXPECT_EQ(meters.rechecks_different, 1U);
+  EXPECT_EQ(folder(node, "land", tables_kind), "");
+  expect_no_job(node);
+  EXPECT_EQ(build_all(node, ask(node, {{"raster", "land*"}})).size(), 3U);
+}
+
+TEST_F(IndexesTest, TheStatedShareOfAnswersIsPicked) {
+  settings.recheck_percent = 3;
+  Rechecks& rechecks = indexing_node().control.context.rechecks;
+  int picked = 0;
+  for (int answer = 0; answer < 1000; ++answer) picked += rechecks.wants_one_from("tables") ? 1 : 0;
+  EXPECT_EQ(picked, 30);
+  EXPECT_TRUE(rechecks.wants_one_from("history"));
 }
 
 TEST_F(IndexesTest, TheCollectorRemovesOnlyUnlistedIndexesOfJobsThatAreNotPending) {
