@@ -28,7 +28,8 @@ Inside = NDArray[np.bool_]
 Random = np.random.Generator
 
 # The paddings that each kind of codes is tried with.
-PADDINGS = {"own": (0, 255, 200), "1 to 3": (0, 0, 4), "0 to 2": (0, 0, 3), "mask": (0, 0, 2)}
+PADDINGS = {"own": (0, 255, 200), "1 to 3": (0, 0, 4), "0 to 2": (0, 0, 3), "mask": (0, 0, 2), "tens": (0, 10, 30)}
+CLASSES = {"0 to 2": (0, 1, 2), "mask": (0, 1), "tens": (10, 20, 30)}
 
 
 def turned(x: Plane, y: Plane, angle: float) -> tuple[Plane, Plane]:
@@ -63,6 +64,12 @@ def corridor(x: Plane, y: Plane, random: Random) -> Inside:
     return abs(across - 0.3 * np.sin(3 * along)) < random.uniform(0.15, 0.4)
 
 
+def mosaic(x: Plane, y: Plane, random: Random) -> Inside:
+    across = random.integers(2, max(5, min(len(x) // 40, 25)))
+    tiles = np.minimum((x + 1) * across // 2, across - 1) * across + np.minimum((y + 1) * across // 2, across - 1)
+    return ~np.isin(tiles, random.integers(across**2, size=random.integers(1, 3)))
+
+
 # x and y run from -1 to 1. The rule was chosen on the first six shapes.
 SHAPES: dict[str, Callable[[Plane, Plane, Random], Inside]] = {
     "disc": lambda x, y, random: np.hypot(x, y) < random.choice([1, 0.8]),
@@ -76,6 +83,7 @@ SHAPES: dict[str, Callable[[Plane, Plane, Random], Inside]] = {
     "parts": lambda x, y, random: (noise(x.shape, random) > 0) & (np.hypot(x, y) < 1),
     "notch": lambda x, y, random: (x < random.uniform(-0.3, 0.4)) | (y < random.uniform(-0.3, 0.4)),
     "border": lambda x, y, random: x + 0.12 * noise(x.shape, random) < random.uniform(-0.3, 0.6),
+    "mosaic": mosaic,
 }
 
 
@@ -93,7 +101,8 @@ def recoded(crop: Cells, codes: str, random: Random) -> Cells:
     if codes == "own":
         return crop
     classes, numbers = np.unique(crop, return_inverse=True)
-    groups = random.permutation(len(classes)) % (2 if codes == "mask" else 3) + (codes == "1 to 3")
+    groups = random.permutation(len(classes)) % (2 if codes == "mask" else 3) + (codes in ("1 to 3", "tens"))
+    groups *= 10 if codes == "tens" else 1
     return groups[numbers].reshape(crop.shape).astype("int16")
 
 
@@ -163,7 +172,7 @@ def main() -> None:
             for trial, verdict in zip(trials, verdicts, strict=True):
                 groups = ["all", f"codes {trial.codes}", f"map {trial.source}"]
                 if trial.padding is not None:
-                    groups += [f"shape {trial.shape}", f"padding {'is' if trial.padding == 0 and trial.codes in ('mask', '0 to 2') else 'is not'} a class"]
+                    groups += [f"shape {trial.shape}", f"padding {'is' if trial.padding in CLASSES.get(trial.codes, ()) else 'is not'} a class"]
                 for kind, is_wrong in errors_in(trial, verdict.result()).items():
                     tried.update((kind, group) for group in groups)
                     wrong.update((kind, group) for group in groups if is_wrong)

@@ -180,6 +180,40 @@ Result<> FillInquiry::ask(const FillTerms& terms, const MapInfo& map, const Valu
     if (!is_harmless) return fail(*question);
     left_out_.insert(value);
   }
+  return has_every_cell() ? ask_about_tiles(terms, map, sample_.search_for_tiles()) : Result<>();
+}
+
+// The rectangle may reach into land of the same value, so the mosaic's outline may hold a little.
+bool FillInquiry::is_left_out(const Rect& tile, Code code) const {
+  if (!counted_) return false;
+  uint64_t held = 0;
+  for (const RowSpan& span : counted_->spans_in(tile)) held += span.end_col - span.col;
+  return held == 0 || (4 * held < tile.cell_count() &&
+                       100 * sample_.within(counted_->spans_in).lie_of(code, code).other_cells >=
+                           99 * sample_.lie_of(code, code).other_cells);
+}
+
+Result<> FillInquiry::ask_about_tiles(const FillTerms& terms, const MapInfo& map,
+                                      const TileSearch& search) const {
+  // Masks and zones are often drawn with a ruler.
+  if (terms.is_mask || terms.command_for) return {};
+  // Amounts vary from cell to cell, which their sample does not show.
+  const bool is_of_amounts = !told_apart_.empty() && values_.cells().size() > told_apart_.size();
+  Cells cells;
+  for (const Rect& tile : search.tiles(is_of_amounts ? 2 : sample_.grain())) {
+    // The job may have read a reclass, in which several stored values are one.
+    const Rect middle =
+        intersect(tile, {tile.col + tile.cols / 2 - 8, tile.row + tile.rows / 2 - 8, 16, 16});
+    TRY(map_->read(middle, cells));
+    const Code code = cells.palette[*cells.data()];
+    const auto is_it = [&](uint8_t byte) { return cells.palette[byte] == code; };
+    if (!std::all_of(cells.data(), cells.data() + middle.cell_count(), is_it)) continue;
+    for (const auto& [value, count] : values_.cells()) {
+      if (code_of(value) != code) continue;
+      const auto question = FillSuspect(value, values_, terms, map).question(tile);
+      if (question && !is_left_out(tile, code)) return fail(*question);
+    }
+  }
   return {};
 }
 

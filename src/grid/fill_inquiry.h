@@ -31,6 +31,10 @@ class FillInquiry {
   [[nodiscard]] Result<> ask(const FillTerms& terms, const MapInfo& map,
                              const ValueTally& met = {});
 
+  // Likewise, about a missing tile among the cells that a job has read.
+  [[nodiscard]] Result<> ask_about_tiles(const FillTerms& terms, const MapInfo& map,
+                                         const TileSearch& search) const;
+
   // From now on, it does not ask about padding that those cells leave out.
   void count_only(CountedCells counted) { counted_ = std::move(counted); }
 
@@ -47,6 +51,7 @@ class FillInquiry {
   [[nodiscard]] std::map<double, Lie> lies(const FillTerms& terms, const MapInfo& map) const;
   [[nodiscard]] Code code_of(double value) const;
   [[nodiscard]] Result<bool> is_left_out(Code low, Code high, const Lie& lie);
+  [[nodiscard]] bool is_left_out(const Rect& tile, Code code) const;
 
   std::shared_ptr<const CellSource> map_;
   OpenWith open_with_;                 // Only a map of amounts keeps it.

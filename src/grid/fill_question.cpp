@@ -201,11 +201,9 @@ bool FillSuspect::pads(const Lie& lie) const {
   if (has(terms_.chosen, value_) && is_of_a_product(terms_.chosen)) {
     return lie.straight >= 0.15 || (surrounds(lie, true) && lie.is_cropped);
   }
-  // A user's own codes may fit a product by chance, so its land is no padding only if it lies as a
-  // class may.
+  // A user's own codes may fit a product by chance, so its land is asked about on plain evidence.
   if (!is_foreign() && is_class_of_a_product(value_, others_)) {
-    return lie.other_starts >= least_starts && lie.inland <= 0.05 &&
-           (surrounds(lie, true) || lie.straight >= 0.15);
+    return lie.other_starts >= least_starts && (surrounds(lie, true) || lie.straight >= 0.15);
   }
   if (terms_.command_for && value_ == 0 && lie.of_rim < 0.3) return false;  // The first zone.
   // Two classes that meet once, or the few patches of a small map, lie so by chance.
@@ -292,6 +290,19 @@ std::optional<Error> FillSuspect::question(const Lie& lie, bool is_exact) const 
     error.message.insert(error.message.size() - 1,
                          ", and if it is both, add the clip's outline as regions");
   }
+  return error;
+}
+
+std::optional<Error> FillSuspect::question(const Rect& tile) const {
+  if (!may_pad()) return std::nullopt;
+  const std::string value = text_of(value_);
+  Error error = terms_.question(
+      fmt::format("has only the value {} in a rectangle round column {} and row {}, like the "
+                  "missing tile of a mosaic",
+                  value, tile.col + tile.cols / 2, tile.row + tile.rows / 2),
+      value);
+  error.message.insert(error.message.size() - 1,
+                       ", and if it is both, give the tiles' folder, or their outline as regions");
   return error;
 }
 

@@ -1,9 +1,9 @@
 // The rule by which a value is taken for fill, until the user has said what it is.
 //
 // A value is asked about if it pads the map, whatever its number: it surrounds the other cells,
-// cuts them off along a straight line, or lies only outside them. A marker such as -9999 or 255 is
-// asked about wherever it lies. docs/reference/rasters.md states the rule, and journal/fill.md has
-// the measurements behind its numbers.
+// cuts them off along a straight line, lies only outside them, or fills a missing tile. A marker
+// such as -9999 or 255 is asked about wherever it lies. docs/reference/rasters.md states the rule,
+// and journal/fill.md has the measurements behind its numbers.
 #pragma once
 
 #include "grid/class_names.h"
@@ -58,6 +58,9 @@ class FillSuspect {
 
   // `is_exact` tells that the lie is that of all cells.
   [[nodiscard]] std::optional<Error> question(const Lie& lie, bool is_exact) const;
+
+  // Where it fills that rectangle as a missing tile does.
+  [[nodiscard]] std::optional<Error> question(const Rect& tile) const;
 
  private:
   [[nodiscard]] bool is_under_an_open_rule() const;

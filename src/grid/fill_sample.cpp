@@ -200,6 +200,30 @@ std::map<Code, double> FillSample::shares_of_rim() const {
   return shares;
 }
 
+double FillSample::grain() const {
+  uint64_t faces = 0;
+  uint64_t edges = 0;
+  for (const auto& [rect, codes] : squares_) {
+    for (int64_t row = 1; row < rect.rows; ++row) {
+      for (int64_t col = 1; col < rect.cols; ++col) {
+        const Code* const cell = &codes[row * rect.cols + col];
+        const auto [west, north, corner] =
+            std::tuple(cell[-1], cell[-rect.cols], cell[-rect.cols - 1]);
+        faces += int{*cell != west} + int{*cell != north};
+        edges += int{*cell != west && (north == corner || row == 1)} +
+                 int{*cell != north && (west == corner || col == 1)};
+      }
+    }
+  }
+  return edges < 32 ? INFINITY : share(faces, edges);
+}
+
+TileSearch FillSample::search_for_tiles() const {
+  TileSearch search(shape_);
+  for (const auto& [rect, codes] : squares_) search.add(rect, codes);
+  return search;
+}
+
 Lie FillSample::lie_of(Code low, Code high) const {
   constexpr uint64_t least_straight_cells = 16;
   const auto is_it = [&](Code code) { return code >= low && code <= high; };

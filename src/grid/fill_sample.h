@@ -11,6 +11,7 @@
 
 #include <set>
 
+#include "grid/fill_tiles.h"
 #include "grid/row_span.h"
 #include "grid/source.h"
 
@@ -54,6 +55,10 @@ class FillSample {
   // Of the codes from `low` to `high` together.
   [[nodiscard]] Lie lie_of(Code low, Code high) const;
   [[nodiscard]] std::map<Code, double> shares_of_rim() const;
+
+  // The mean length of the straight edges between values, in cells. Infinite if they are few.
+  [[nodiscard]] double grain() const;
+  [[nodiscard]] TileSearch search_for_tiles() const;
 
   [[nodiscard]] const std::set<Code>& seen() const { return seen_; }
   [[nodiscard]] bool has_no_data() const { return has_no_data_; }

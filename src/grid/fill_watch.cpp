@@ -28,9 +28,13 @@ class WatchedSource final : public CellSource {
     TRY_ASSIGN(inquiry_, FillInquiry::begin(map_, is_reclassed_ ? open_with_ : OpenWith()));
     if (!terms_.waits_for_regions) TRY(inquiry_.ask(terms_, info_));
     if (is_reclassed_) {
-      TRY_ASSIGN(map_, open_with_(reclass, [this](const ValueTally& values) { note(values, {}); }));
+      TRY_ASSIGN(map_, open_with_(reclass, [this](const ValueTally& values) {
+                   note(values, {}, TileSearch());
+                 }));
       info_ = map_->info();
     }
+    seeks_tiles_ = !terms_.fill.is_complete && !inquiry_.has_every_cell();
+    tiles_ = TileSearch(info_.shape);
     info_.sampled_classes = classes_in(inquiry_.values());
     return {};
   }
@@ -55,7 +59,9 @@ class WatchedSource final : public CellSource {
         if (is_used[byte] && is_class(cells.palette[byte])) values.add(cells.palette[byte], 1);
       }
     }
-    note(values, rect);
+    TileSearch tiles(info_.shape);
+    if (seeks_tiles_) tiles.add(rect, cells);
+    note(values, rect, tiles);
     return {};
   }
 
@@ -63,7 +69,9 @@ class WatchedSource final : public CellSource {
     const auto code = map_->uniform_code(rect);
     ValueTally values;
     if (code && is_class(*code) && !is_reclassed_) values.add(*code, 1);
-    if (code) note(values, rect);
+    TileSearch tiles(info_.shape);
+    if (code && seeks_tiles_) tiles.add(rect, *code);
+    if (code) note(values, rect, tiles);
     return code;
   }
 
@@ -74,6 +82,7 @@ class WatchedSource final : public CellSource {
     MapInfo named = info_;
     terms_.late_names->put_into(named.legend);
     TRY(inquiry_.ask(terms_, named, met_));
+    TRY(inquiry_.ask_about_tiles(terms_, named, tiles_));
     // A small window of a large map is no reason to read all the rest.
     if (!inquiry_.has_every_cell() && 2 * cells_read_ < info_.rect().cell_count()) return {};
     TRY_ASSIGN(const bool is_empty, inquiry_.is_map_empty());
@@ -109,8 +118,9 @@ class WatchedSource final : public CellSource {
   }
 
  private:
-  void note(const ValueTally& values, const Rect& rect) const {
+  void note(const ValueTally& values, const Rect& rect, const TileSearch& tiles) const {
     const std::lock_guard lock(mutex_);
+    tiles_.add(tiles);
     met_.add(values);
     cells_read_ += rect.cell_count();
   }
@@ -121,9 +131,11 @@ class WatchedSource final : public CellSource {
   MapInfo info_;
   std::shared_ptr<const CellSource> map_;
   bool is_reclassed_ = false;  // By its reader, which then tells us the stored values.
+  bool seeks_tiles_ = false;
 
   mutable std::mutex mutex_;
   mutable ValueTally met_;
+  mutable TileSearch tiles_;
   mutable FillInquiry inquiry_;
   mutable uint64_t cells_read_ = 0;
 };

@@ -90,19 +90,21 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
 struct Answer {
   PackList packs;
   std::set<Code> stored;  // The source's own classes, if a reclass hides them.
+  TileSearch tiles;
 };
 
-Result<Answer> decode_answer(std::string_view bytes) {
+Result<Answer> decode_answer(std::string_view bytes, Shape map) {
   Reader in(bytes);
-  Answer answer{read_pack_list(in)};
+  Answer answer{read_pack_list(in), {}, TileSearch::read(in, map)};
   while (in.ok() && !in.at_end()) answer.stored.insert(read_code(in));
   if (in.finished()) return answer;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
 
-Product product_of(const PackList& packs, const auto& stored) {
+Product product_of(const PackList& packs, const auto& stored, const TileSearch& tiles) {
   Writer out;
   write(out, packs);
+  tiles.write(out);
   for (const Code code : stored) write_code(out, code);
   return {out.take()};
 }
@@ -145,7 +147,7 @@ class Import final : public Workload {
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     // The leaf with the map's first cell takes the sample, since only workers read cells.
-    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill({}));
+    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill({}, TileSearch()));
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
     to.before_storing = [&](uint64_t bytes) -> Result<> {
@@ -155,8 +157,10 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
+    const auto* const noted = terms_ ? dynamic_cast<const NotedSource*>(as_read_.get()) : nullptr;
     Product product =
-        product_of(packs, is_reclassed() ? as_read_->classes_met() : std::vector<Code>());
+        product_of(packs, is_reclassed() ? as_read_->classes_met() : std::vector<Code>(),
+                   noted ? noted->runs_within(rect) : TileSearch());
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
   }
@@ -165,21 +169,22 @@ class Import final : public Workload {
                           const std::vector<std::string>& answers) const override {
     Answer all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(Answer part, decode_answer(answer));
+      TRY_ASSIGN(Answer part, decode_answer(answer, source_->info().shape));
       TRY(all.packs.add(part.packs));
       all.stored.merge(part.stored);
+      all.tiles.add(part.tiles);
     }
-    return product_of(all.packs, all.stored);
+    return product_of(all.packs, all.stored, all.tiles);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(Answer whole, decode_answer(answer));
+    TRY_ASSIGN(Answer whole, decode_answer(answer, source_->info().shape));
     PackList& all = whole.packs;
     const auto stored =
         is_reclassed() ? std::vector(whole.stored.begin(), whole.stored.end()) : all.classes;
     TRY(source_->check_unchanged());
     if (terms_ && stored.empty()) TRY(terms_->refuse_empty_map());
-    TRY(ask_about_fill(stored));
+    TRY(ask_about_fill(stored, whole.tiles));
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
@@ -196,13 +201,16 @@ class Import final : public Workload {
   [[nodiscard]] bool is_reclassed() const { return as_read_ != source_; }
 
   // As `run` does: by the sample, and then with the classes that have been met.
-  [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes) const {
+  [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes,
+                                        const TileSearch& tiles) const {
     if (!terms_) return {};
     TRY_ASSIGN(FillInquiry inquiry, FillInquiry::begin(as_read_));
     TRY(inquiry.ask(*terms_, as_read_->info()));
     ValueTally met;
     for (const Code code : classes) met.add(code, 1);
-    return classes.empty() ? Result<>() : inquiry.ask(*terms_, as_read_->info(), met);
+    if (classes.empty()) return {};
+    TRY(inquiry.ask(*terms_, as_read_->info(), met));
+    return inquiry.ask_about_tiles(*terms_, as_read_->info(), tiles);
   }
 
   [[nodiscard]] MapDestination destination() const {
@@ -250,13 +258,14 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
   TRY(check_fits_a_cluster(source->info().shape));
   TRY(check_description(source->info()));
   TRY_ASSIGN(auto question, fill_question_of(order));
+  if (question) source = std::make_shared<NotedSource>(source);
   auto reclassed = source;
   if (const Json request = Json::parse(order.request); request.contains("url")) {
     TRY_ASSIGN(Job job, job_of_import(request));
     if (!question)
       std::erase_if(job.reclass.of_legend, [](const auto& rule) { return rule.second == no_data; });
     TRY(check_unit_is_clear(job.reclass.ranges, scale_noted_in(source->info(), {})));
-    if (changes_classes(job)) source = std::make_shared<NotedSource>(source);
+    if (!question && changes_classes(job)) source = std::make_shared<NotedSource>(source);
     TRY_ASSIGN(reclassed, with_classes_of(std::move(job), source, /*is_applied=*/false));
   }
   return std::make_shared<Import>(order, std::move(source), std::move(reclassed), std::move(store),

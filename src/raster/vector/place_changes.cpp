@@ -165,7 +165,14 @@ Shapes as_barriers(Shapes shapes, double width_m) {
   return shapes;
 }
 
-Result<Sampling> sample(const MapInfo& mask, const MapInfo& map) {
+Result<Sampling> sample(MapInfo mask, const MapInfo& map) {
+  // Files without a geotransform match cell for cell, also where --cell-size has sized the map's.
+  const double side = map.transform[1];
+  if (mask.crs_wkt.empty() && map.crs_wkt.empty() && mask.shape == map.shape &&
+      mask.transform == Geotransform{0, 1, 0, 0, 0, 1} &&
+      map.transform == Geotransform{0, side, 0, 0, 0, -side}) {
+    mask.transform = map.transform;
+  }
   const auto way = way_between(map.crs_wkt, mask.crs_wkt);
   if (!way) {
     return fail(Problem::bad_input, "No way leads from the map's CRS to the mask's; check both.");
