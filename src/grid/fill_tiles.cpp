@@ -55,8 +55,8 @@ LongRuns long_runs_of(const std::vector<TileRun>& pieces, int64_t least) {
 
 // In cells.
 struct Sides {
-  int64_t inner = 0;  // Not on the rim.
-  int64_t cut = 0;    // Where other values begin exactly there.
+  int64_t inner = 0;             // Not on the rim.
+  std::array<int64_t, 2> cut{};  // Where other values begin exactly there.
 };
 
 // The long runs of a map's rows. For those of its columns, each rectangle is transposed.
@@ -93,7 +93,7 @@ struct RunsOfRows {
 
   // Of its western and eastern sides. A curve that touches a side has as many cells just beyond it.
   [[nodiscard]] Sides sides_of(const Rect& rect, Code code) const {
-    Sides sides;
+    Sides sides{.cut = {-spacing, -spacing}};  // Every side has one, or it would lie further out.
     for (int64_t row = divide_up(rect.row, spacing) * spacing; row < rect.end_row();
          row += spacing) {
       const LongRun* const each = over(row, rect, code);
@@ -101,7 +101,8 @@ struct RunsOfRows {
         const int64_t beyond =
             end == 0 ? rect.col - each->run.start : each->run.end - rect.end_col();
         if (beyond > 0 || each->meets_land[end]) sides.inner += spacing;
-        if (beyond <= 1 && each->meets_land[end]) sides.cut += beyond == 0 ? spacing : -spacing;
+        if (beyond <= 1 && each->meets_land[end])
+          sides.cut[end] += beyond == 0 ? spacing : -spacing;
       }
     }
     return sides;
@@ -131,9 +132,10 @@ struct RunsOfRows {
   }
 };
 
-// The rectangle beside that end of a run, if it cuts the land as a missing tile does.
-std::optional<Rect> tile_beside(const LongRun& run, int end, const RunsOfRows& rows,
-                                const RunsOfRows& cols, double map_cells, double grain) {
+// The evidence and the rectangle beside that end of a run, if it cuts the land as a tile does.
+std::optional<std::pair<double, Rect>> tile_beside(const LongRun& run, int end,
+                                                   const RunsOfRows& rows, const RunsOfRows& cols,
+                                                   double map_cells, double grain) {
   const Code code = run.run.code;
   auto strip = run.meets_land[end] ? rows.strip_from(run, end) : std::nullopt;
   if (!strip || !rows.widen(*strip, code)) return std::nullopt;
@@ -142,12 +144,16 @@ std::optional<Rect> tile_beside(const LongRun& run, int end, const RunsOfRows& r
   const Rect tile = transposed(other);
   const Sides upright = rows.sides_of(tile, code);
   const Sides level = cols.sides_of(other, code);
-  // Roads and fields make small rectangles, and long sides are cut here and there by chance.
-  const double weight = std::pow(static_cast<double>(tile.cell_count()) / map_cells /
-                                     static_cast<double>(upright.inner + level.inner),
-                                 0.25);
-  const double evidence = weight * static_cast<double>(upright.cut + level.cut) / grain;
-  return evidence >= 2.2 ? std::optional(tile) : std::nullopt;
+  // A road cuts one side, so several count for more than their sum.
+  double roots = 0;
+  for (const int64_t cut : {upright.cut[0], upright.cut[1], level.cut[0], level.cut[1]}) {
+    roots += std::sqrt(std::max<int64_t>(cut, 0));
+  }
+  // Fields make small rectangles, and long sides are cut here and there by chance.
+  const double evidence = roots * roots / grain *
+                          std::pow(static_cast<double>(tile.cell_count()) / map_cells, 0.35) /
+                          std::pow(upright.inner + level.inner, 0.25);
+  return evidence >= 3.3 ? std::optional(std::pair(evidence, tile)) : std::nullopt;
 }
 
 }  // namespace
@@ -262,18 +268,21 @@ std::vector<Rect> TileSearch::tiles(double grain) const {
   const std::array both{RunsOfRows{y.spacing, x.least, long_runs_of(runs_[0], x.least)},
                         RunsOfRows{x.spacing, y.least, long_runs_of(runs_[1], y.least)}};
   const double cells = static_cast<double>(map_.cols) * static_cast<double>(map_.rows);
-  std::vector<Rect> found;
+  std::multimap<double, Rect, std::greater<>> found;
   for (const int axis : {0, 1}) {
     for (const auto& [line, of_line] : both[axis].runs) {
       for (const LongRun& run : of_line) {
         for (const int end : {0, 1}) {
           const auto tile = tile_beside(run, end, both[axis], both[1 - axis], cells, grain);
-          if (tile) found.push_back(axis == 0 ? *tile : transposed(*tile));
+          if (tile) found.emplace(tile->first, axis == 0 ? tile->second : transposed(tile->second));
         }
       }
     }
   }
-  return found;
+  std::vector<Rect> rects;
+  rects.reserve(found.size());
+  for (const auto& [evidence, rect] : found) rects.push_back(rect);
+  return rects;
 }
 
 }  // namespace patchcensus

@@ -27,7 +27,7 @@ class TileSearch {
   void write(Writer& out) const;
   [[nodiscard]] static TileSearch read(Reader& in, Shape map);
 
-  // `grain` is the mean length of the land's straight edges, in cells.
+  // The likeliest first. `grain` is the mean length of the land's straight edges, in cells.
   [[nodiscard]] std::vector<Rect> tiles(double grain) const;
 
   struct Run {

@@ -65,6 +65,15 @@ def test_an_import_asks_about_fill_and_the_map_keeps_the_answer(cluster, tmp_pat
     assert ([each["class"] for each in result["classes"]], result["warnings"]) == (classes, [])
 
 
+def test_v807_an_import_asks_about_a_missing_tile_that_lies_in_two_packs(cluster, tmp_path):
+    cells = np.random.default_rng(1).integers(2, size=(600, 9000), dtype=np.uint8)
+    cells[100:200, 7700:8700] = 0
+    files = {"a.tif": Path(save(str(tmp_path / "a.tif"), cells)).read_bytes()}
+    ending = ending_of(cluster, "mosaic", send(cluster, files))
+    assert "missing tile" in ending["reason"] and ending["cause"] == "bad_input"
+    assert cluster.request("GET", "/v1/maps/mosaic").status_code == 404
+
+
 @pytest.mark.parametrize("value", [-9999, 255])
 def test_an_import_asks_about_one_cell_that_is_no_class(cluster, tmp_path, value):
     cells = squares([1, 2, 3], 1500, dtype=np.int16)
