@@ -209,6 +209,7 @@ double FillSample::grain() const {
         const Code* const cell = &codes[row * rect.cols + col];
         const auto [west, north, corner] =
             std::tuple(cell[-1], cell[-rect.cols], cell[-rect.cols - 1]);
+        if (std::ranges::count(std::array{*cell, west, north, corner}, no_data) > 0) continue;
         faces += int{*cell != west} + int{*cell != north};
         edges += int{*cell != west && (north == corner || row == 1)} +
                  int{*cell != north && (west == corner || col == 1)};

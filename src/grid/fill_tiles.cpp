@@ -92,7 +92,7 @@ struct RunsOfRows {
   }
 
   // Of its western and eastern sides. A curve that touches a side has as many cells just beyond it.
-  [[nodiscard]] Sides sides_of(const Rect& rect, Code code) const {
+  [[nodiscard]] Sides sides_of(const Rect& rect, Code code, double near) const {
     Sides sides{.cut = {-spacing, -spacing}};  // Every side has one, or it would lie further out.
     for (int64_t row = divide_up(rect.row, spacing) * spacing; row < rect.end_row();
          row += spacing) {
@@ -101,7 +101,7 @@ struct RunsOfRows {
         const int64_t beyond =
             end == 0 ? rect.col - each->run.start : each->run.end - rect.end_col();
         if (beyond > 0 || each->meets_land[end]) sides.inner += spacing;
-        if (beyond <= 1 && each->meets_land[end])
+        if (static_cast<double>(beyond) <= near && each->meets_land[end])
           sides.cut[end] += beyond == 0 ? spacing : -spacing;
       }
     }
@@ -142,8 +142,13 @@ std::optional<std::pair<double, Rect>> tile_beside(const LongRun& run, int end,
   Rect other = transposed(*strip);
   if (!cols.widen(other, code)) return std::nullopt;
   const Rect tile = transposed(other);
-  const Sides upright = rows.sides_of(tile, code);
-  const Sides level = cols.sides_of(other, code);
+  const double near = std::max(1.0, 0.6 * grain);
+  const Sides upright = rows.sides_of(tile, code, near);
+  const Sides level = cols.sides_of(other, code, near);
+  // A disc's flat stretches face each other, but make no corner.
+  for (const Sides& sides : {upright, level}) {
+    if (sides.inner > 0 && sides.cut[0] < 3 && sides.cut[1] < 3) return std::nullopt;
+  }
   // A road cuts one side, so several count for more than their sum.
   double roots = 0;
   for (const int64_t cut : {upright.cut[0], upright.cut[1], level.cut[0], level.cut[1]}) {

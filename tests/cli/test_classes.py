@@ -38,7 +38,7 @@ def test_ranges_and_all_others_give_what_listing_every_class_does(cli, dtype):
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])
 def test_a_threshold_is_as_numpy_has_it(cli, dtype):
     cover = np.random.default_rng(1).random((200, 130)).astype(dtype)
-    cover[5:20], cover[30:40], cover[50:60], cover[70:80] = 0.7, np.nan, -9999, 0.25
+    cover[5:20, ::2], cover[30:40], cover[50:60], cover[70:80, ::2] = 0.7, np.nan, -9999, 0.25
     classes = np.select([cover >= dtype(0.7), cover >= 0.25, cover >= 0], [1, 2, 0], 255)
     expected = cli.census(save("classes.tif", classes.astype(np.uint8), 255))
     rules = "0.7..=1,0.25..<0.7=2,*=0"

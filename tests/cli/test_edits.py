@@ -138,7 +138,7 @@ def test_other_analyses_see_the_edited_map(cli, job):
     verb, *options = job
     dates = 2 if verb == "change" else 1
     found = cli.census(*["map.tif"] * dates, *options, "--edits", "edits.geojson", "--mask", "mask.tif", verb=verb)
-    assert found == cli.census(*["masked.tif", "burnt.tif"][-dates:], *options, verb=verb)
+    assert found == cli.census(*["masked.tif", "burnt.tif"][-dates:], *options, "--fill", "none", verb=verb)
 
 
 def test_a_layer_is_chosen_as_in_qgis(cli):

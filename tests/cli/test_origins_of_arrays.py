@@ -171,9 +171,9 @@ def test_what_was_filled_in_is_data(answers):
         dataset = xarray.open_dataset("land.nc", decode_coords="all")
     """, {
         "[hectares(each, fill='none') for each in (land.fillna(2), edited, raw, dataset.cover.fillna(2))]": [100] * 4,
-        "hectares(east(land.fillna(21)))": 90,
-        "hectares(east(land.where(land == 41, 21)))": 90,
-        "hectares(east(dataset.cover.fillna(21)))": 90,
+        "hectares(east(land.fillna(21)), fill='none')": 90,
+        "hectares(east(land.where(land == 41, 21)), fill='none')": 90,
+        "hectares(east(dataset.cover.fillna(21)), fill='none')": 90,
         "hectares(east(dataset.cover))": 54,
     })
 
