@@ -149,3 +149,49 @@ Where the value is a class too, regions always hold some. They then count as the
 
 The old watch spent 13% of a GeoTIFF's census in finding which bytes each chunk holds. `bytes_in_use` now looks up a whole vector in the set of bytes met so far.
 On a synthetic GeoTIFF of 268 million cells, one thread took 0.77 to 0.83 s of the processor before, and 0.62 to 0.72 s after, in five runs in turns on a busy machine. On Ecuador's 20 million cells both take 0.18 to 0.19 s.
+
+## Missing tiles
+
+[A second reading](second-reading-0.5.md#fill-on-other-maps) found that a mosaic's missing tile was counted (V807). It hardly changes the rim or the hull, and in a large map it lies between the sample's squares.
+It also found padding of 10 round 10, 20 and 30, which fit WorldCover and were excused if they occurred inland. That excuse is gone.
+
+### Where to look
+
+| Option | Why not, or why |
+|---|---|
+| A lower threshold for level edges in the sample | Not built. Nine squares meet only 9 of 25 tiles. |
+| More squares | Not built. On a map of 20 million cells, 81 squares touch most of its blocks again. |
+| **The long runs of 256 to 511 rows and columns, from the job's own reads** | Chosen. It reads nothing twice but 16 x 16 cells of a suspect. A cluster's leaves send their runs with their packs. The question comes at the job's end, and a window sees only its own part. |
+
+### What counts as a tile
+
+The first try asked about one straight side that was eight times as long as the land's mean straight edge, its *grain*. It missed 30 of 240 mosaics and **asked about 66 more of 240 sound crops**: roads and fields are that straight.
+So the side is grown into a rectangle, and each of its sides counts the cells where other values begin exactly there, less those just beyond.
+We tried scores on 555 sound crops and 268 mosaics that the rim and the hull let pass, from four maps. Each had the threshold that asks about 6 of the sound ones.
+
+| Score, over the grain | Mosaics missed |
+|---|--:|
+| The sum of the sides, weighed by the perimeter | 52 |
+| Also weighed by the rectangle's share of the map | 37 |
+| **Likewise, but the square of the sum of their roots** | **33** |
+
+We took a threshold that asks about 11 and misses 31. No useful threshold missed fewer than 26, mostly tiles in land that is nearly all of their value.
+Drawn discs then passed for tiles by their flat stretches, so a tile must be cut in both directions. That gives 9 and 33.
+
+### The result
+
+These are fresh draws of `bench/fill_rule.py` from all seven maps (`--seed 41 --crops 100`, and `--seed 42 --crops 50 --shapes mosaic`). It now has mosaics of 2 to 24 tiles across, and the codes 10, 20 and 30.
+The score was tuned on four of those maps, so this is no independent test.
+
+| | Before | Now |
+|---|--:|--:|
+| Clips of 12 shapes that were counted, of 700 | 107 | 20 |
+| Of those, in the codes 10, 20 and 30, of 140 | 79 | 9 |
+| Of those, ragged borders, of 49 | 12 | 10 |
+| Mosaics that were counted, of 350 | 157 | 20 |
+| Of those, with a fill that is no class, of 216 | 62 | 1 |
+| Sound crops that were asked about, of 1,050 | 131 | 149 |
+| Of those, without São Tomé, of 900 | 58 | 68 |
+
+That is 2.9% of the clips and 14% of the sound crops, so **both aims are missed**. Two drafts missed 15 of 696 and 17 of 700 on other seeds. Half of the misses are ragged borders, which look like a coast.
+A census of Ecuador's 20 million cells on one thread took 0.19 to 0.23 s of the processor before, and 0.19 to 0.22 s after, in five runs in turns on a busy machine.

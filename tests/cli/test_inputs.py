@@ -7,7 +7,7 @@ import pytest
 from oracle import Oracle
 from osgeo import gdal
 from program import disagreements, metrics_of, read_csv
-from sample_maps import land, save
+from sample_maps import land, save, squares
 
 
 def test_tiles_threads_and_import_never_show(cli):
@@ -133,7 +133,7 @@ def test_a_mosaics_gaps_are_found_whatever_it_is_called(cli):
 
 @pytest.mark.parametrize("options", ["-tr 15 15", "-dstnodata 255"])
 def test_a_piece_that_has_shrunk_leaves_no_gaps_beneath_a_resampling_or_a_warp(cli, options):
-    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (1, 2)))], VRTNodata=255).FlushCache()
+    gdal.BuildVRT("whole.vrt", [save("map.tif", squares((1, 2), 40))], VRTNodata=255).FlushCache()
     make = gdal.Warp if "nodata" in options else gdal.Translate
     make("outer.vrt", "whole.vrt", options=f"-of VRT {options}").FlushCache()
     assert classes_of(cli.census("outer.vrt")) == [1, 2]
@@ -153,7 +153,7 @@ def test_a_map_written_over_another_does_not_inherit_its_notes(cli):
 
 
 def test_a_resampled_map_without_gaps_keeps_its_class_0(cli):
-    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (0, 1)))], VRTNodata=255).FlushCache()
+    gdal.BuildVRT("whole.vrt", [save("map.tif", squares((0, 1), 40))], VRTNodata=255).FlushCache()
     gdal.Translate("finer.vrt", "whole.vrt", options="-tr 15 15").FlushCache()
     assert classes_of(cli.census("finer.vrt")) == [0, 1]
 
