@@ -85,7 +85,8 @@ class Atlas:
                 run(self.program, "regions", "add", "countries", path, env=cluster.env())
             imported = time.monotonic()
             if self.has_indexes:
-                run(self.program, "index", *map(self.world.name, YEARS), "--region-set", "countries", "--wait", env=cluster.env())
+                sets = ["--region-set", "countries"] if "--region-set" in run(self.program, "index", "--help") else []
+                run(self.program, "index", *map(self.world.name, YEARS), *sets, "--wait", env=cluster.env())
             listed = sum(each["bytes"] for each in cluster.client().call("GET", "/v1/maps")["maps"])
             spent = sum(cpu_ticks(self.folder).values()) / os.sysconf("SC_CLK_TCK")
             indexing = f"indexed in {time.monotonic() - imported:.0f} s" if self.has_indexes else "this program stores no indexes"

@@ -90,6 +90,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Corrected imports](corrected-imports.md) | `import --from` copies the unchanged packs, and shares no object. |
 | [Cold caches](cold-caches.md) | Workers that were too busy to become quick, the first question, and building an index once. |
 | [Saying why a query was slow](slow-queries.md) | Every query is traced, and `--explain` only shows it. |
+| [Histories](histories.md) | A place in all its years is one read and one task. |
 | [A cold place in three round trips](few-round-trips.md) | A task keeps what it fetched, and reads for all its maps at once. |
 | [One cache](one-cache.md) | What the memory keeps, reading single blocks, and any number of maps. |
 | [Shared shards](shared-shards.md) | One home for a place in all its years. |

@@ -1,9 +1,11 @@
 #include "analyses/index_builders.h"
 
+#include "analyses/history/history_builder.h"
+
 namespace patchcensus {
 
 std::span<const IndexBuilder> index_builders() {
-  static const std::vector<IndexBuilder> all{};
+  static const std::vector<IndexBuilder> all{{history_kind, open_history_builder}};
   return all;
 }
 

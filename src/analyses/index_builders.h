@@ -10,9 +10,9 @@
 namespace patchcensus {
 
 struct IndexInputs {
-  std::vector<std::shared_ptr<const PackedMap>>
-      maps;  // One, or a series of one size and transform, by name.
-  std::vector<std::string> map_folders;
+  // Only the first is opened, since the manifests of a world's series would fill the memory.
+  std::vector<std::shared_ptr<const PackedMap>> maps;
+  std::vector<std::string> map_folders;  // One, or a series of one size and transform, by name.
   std::shared_ptr<Store> store;
   std::string folder;  // For all that the builder writes. It is empty at first.
 

@@ -5,6 +5,7 @@
 #include "analyses/inline_patches.h"
 #include "analyses/regions/region_attachments.h"
 #include "census/whole_layer.h"
+#include "regions/shared_masks.h"
 
 namespace patchcensus {
 namespace {
@@ -12,20 +13,28 @@ namespace {
 constexpr FormatTag answer_tag = "PCqry002";
 
 // A `run` is a third as long as a compressed layer, and seldom differs from the one before.
-void write_layer(Writer& out, const LayerResult& layer, std::span<const std::string> entries,
-                 std::string_view run_before = "") {
-  const std::string frame = frame_of_layer(layer, entries);
-  if (!frame.empty()) entries = {};
-  out.text(frame.empty() ? layer.document : frame);
-  out.text(layer.run == run_before ? std::string_view() : layer.run);
-  out.number(entries.size());
-  for (const std::string& entry : entries) out.text(entry);
+std::string answer_of_layers(std::span<const WholeLayer> layers) {
+  Writer out;
+  for (std::string_view run_before; const auto& [result, entries] : layers) {
+    out.text(result.document);
+    out.text(std::exchange(run_before, result.run) == result.run ? "" : result.run);
+    out.number(entries.size());
+    for (const std::string& entry : entries) out.text(entry);
+  }
+  return seal(answer_tag, out.take());
+}
+
+WholeLayer compressed_if_worth_it(WholeLayer layer) {
+  std::string frame = frame_of_layer(layer.result, layer.entries);
+  if (frame.empty()) return layer;
+  return {{std::move(frame), std::move(layer.result.run)}};
 }
 
 class WholeQuery final : public Workload {
  public:
-  WholeQuery(Inputs first, size_t layers, std::function<Result<Inputs>(size_t)> open_layer)
-      : first_(std::move(first)), layers_(layers), open_layer_(std::move(open_layer)) {}
+  WholeQuery(Inputs first, std::vector<size_t> turns,
+             std::function<Result<Inputs>(size_t)> open_layer)
+      : first_(std::move(first)), turns_(std::move(turns)), open_layer_(std::move(open_layer)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea area = census_work_area(first_.map, first_.bounds(), plan);
@@ -39,24 +48,22 @@ class WholeQuery final : public Workload {
   }
 
   Result<Product> run_leaf(const Rect& /*rect*/, LeafWatch& watch) const override {
-    Writer out;
+    std::vector<WholeLayer> layers(turns_.size());
+    const SharedMasks masks(turns_.size() > 1 ? first_.regions.get() : nullptr);
     uint64_t text_bytes = 0;
-    std::string run_before;
-    for (size_t layer = 0; layer < layers_; ++layer) {
+    for (const size_t layer : turns_) {
       TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
       std::string numbers;
       if (analysis_of(inputs.job).name == census_kind) {
         inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
       }
       TRY_ASSIGN(ResultDocument result, run_with_inline_patches(std::move(inputs), watch));
-      const WholeLayer whole{
-          as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
-          std::move(result.regions)};
+      WholeLayer whole{as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
+                       std::move(result.regions)};
       TRY(check_query_result_bytes(text_bytes += whole.text_bytes()));
-      write_layer(out, whole.result, whole.entries, run_before);
-      run_before = whole.result.run;
+      layers[layer] = compressed_if_worth_it(std::move(whole));
     }
-    return Product{seal(answer_tag, out.take())};
+    return Product{answer_of_layers(layers)};
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
@@ -66,12 +73,12 @@ class WholeQuery final : public Workload {
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    return outcome_of_query(layers_, answer);
+    return outcome_of_query(turns_.size(), answer);
   }
 
  private:
   Inputs first_;
-  size_t layers_;
+  std::vector<size_t> turns_;
   std::function<Result<Inputs>(size_t)> open_layer_;
 };
 
@@ -85,16 +92,22 @@ Result<> check_query_result_bytes(uint64_t text_bytes) {
               max_query_result_bytes >> 20);
 }
 
-// Requires: it has one layer, or is of an analysis of two maps, which gives a document instead.
+// An analysis of two maps gives a document in place of a layer.
 Result<std::string> query_answer(const Outcome& outcome) {
   TRY(check_query_result_bytes(outcome.text_bytes()));
-  TRY_ASSIGN(const auto entries, outcome.entries.inline_texts());
-  Writer out;
-  write_layer(
-      out,
-      outcome.layers.empty() ? as_layer(outcome.document, entries.size()) : outcome.layers.front(),
-      entries);
-  return seal(answer_tag, out.take());
+  std::vector<WholeLayer> layers;
+  if (outcome.layers.size() > 1) {
+    for (auto entry = outcome.entry_texts.begin(); const LayerResult& layer : outcome.layers) {
+      const auto first = std::exchange(entry, entry + static_cast<ptrdiff_t>(layer.regions));
+      layers.push_back(compressed_if_worth_it({layer, {first, entry}}));
+    }
+  } else {
+    TRY_ASSIGN(auto entries, outcome.entries.inline_texts());
+    LayerResult layer = outcome.layers.empty() ? as_layer(outcome.document, entries.size())
+                                               : outcome.layers.front();
+    layers.push_back(compressed_if_worth_it({std::move(layer), std::move(entries)}));
+  }
+  return answer_of_layers(layers);
 }
 
 Result<Outcome> outcome_of_query(size_t layers, std::string_view answer) {
@@ -113,8 +126,9 @@ Result<Outcome> outcome_of_query(size_t layers, std::string_view answer) {
 }
 
 std::shared_ptr<const Workload> whole_query(
-    Inputs first, size_t layers, std::function<Result<Inputs>(size_t layer)> open_layer) {
-  return std::make_shared<WholeQuery>(std::move(first), layers, std::move(open_layer));
+    Inputs first, std::vector<size_t> turns,
+    std::function<Result<Inputs>(size_t layer)> open_layer) {
+  return std::make_shared<WholeQuery>(std::move(first), std::move(turns), std::move(open_layer));
 }
 
 }  // namespace patchcensus

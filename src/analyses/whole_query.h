@@ -14,8 +14,10 @@ inline constexpr uint64_t max_query_result_bytes = uint64_t{128} << 20;
 [[nodiscard]] Result<std::string> query_answer(const Outcome& outcome);
 [[nodiscard]] Result<Outcome> outcome_of_query(size_t layers, std::string_view answer);
 
-// `first` is for the first of so many layers, which all lie on its grid and share its regions.
+// `first` is for the first of the layers, which all lie on its grid and share its regions. `turns`
+// has their numbers, in the order in which they are to be computed.
 [[nodiscard]] std::shared_ptr<const Workload> whole_query(
-    Inputs first, size_t layers, std::function<Result<Inputs>(size_t layer)> open_layer);
+    Inputs first, std::vector<size_t> turns,
+    std::function<Result<Inputs>(size_t layer)> open_layer);
 
 }  // namespace patchcensus

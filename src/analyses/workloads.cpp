@@ -1,6 +1,10 @@
 #include "analyses/workloads.h"
 
+#include <numeric>
+
 #include "analyses/fetch_ahead.h"
+#include "analyses/history/layers_together.h"
+#include "analyses/history/years_of_query.h"
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
 #include "analyses/index_builders.h"
@@ -31,6 +35,11 @@ bool is_for_a_region_table(const Order& order) {
          json_of_request(order.request).find(R"("region_table":true)") != std::string_view::npos;
 }
 
+bool has_layers_in_each_task(const Order& order) {
+  return order.form == OrderForm::whole_query ||
+         (order.form == OrderForm::query_in_parts && order.layers.size() > 1);
+}
+
 Result<> check_room_for_all_layers(Workloads& workloads, const Order& order, const Inputs& first,
                                    const TaskScope* scope) {
   if (!needs_placing(first.job.request)) return {};
@@ -55,17 +64,14 @@ Result<std::shared_ptr<const Workload>> open_builder(Workloads& workloads, const
                      .carried = order.carried};
   if (order.map_folders.empty() || !inputs.request.is_object())
     return fail(Problem::failed, "The order for an index is malformed.");
-  for (const std::string& folder : order.map_folders) {
-    TRY_ASSIGN(inputs.maps.emplace_back(), workloads.open_map(folder));
-  }
+  TRY_ASSIGN(inputs.maps.emplace_back(), workloads.open_map(order.map_folders.front()));
   return builder_of(order.kind)->open(std::move(inputs));
 }
 
 }  // namespace
 
 std::vector<std::string> folders_of_pass(const Order& order) {
-  if (order.form == OrderForm::whole_query || is_for_a_region_table(order))
-    return order.map_folders;
+  if (has_layers_in_each_task(order) || is_for_a_region_table(order)) return order.map_folders;
   if (!order.layers.empty()) return {order.map_folders[layer_of_pass(order)]};
   const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
   if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
@@ -82,6 +88,37 @@ std::vector<std::string> folders_of_pass(const Order& order) {
 Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
                                                         const TaskScope* scope, bool is_leaf) {
+  TRY_ASSIGN(auto workload, open_from_history(order, plan, scope, is_leaf));
+  return workload ? workload : open_from_maps(order, plan, scope, is_leaf);
+}
+
+// A lead reads no cells, so it needs the history only in place of the manifests.
+Result<std::shared_ptr<const Workload>> Workloads::open_from_history(const Order& order,
+                                                                     const PlanSettings& plan,
+                                                                     const TaskScope* scope,
+                                                                     bool is_leaf) {
+  const std::string folder = history_of(order);
+  const bool is_whole = order.form == OrderForm::whole_query;
+  if (folder.empty() || order.layers.empty() || must_task_label_cells || (is_whole && !is_leaf) ||
+      (!is_whole && order.layers.size() == 1))
+    return nullptr;
+  TRY_ASSIGN(const Years years,
+             YearsOfQuery::open(order, {*store_, histories_, folder, task_memory_bytes_ / 4},
+                                std::bind_front(&Workloads::open_map, this)));
+  if (!years) return nullptr;
+  TRY_ASSIGN(Inputs first, inputs_of_layer(order, 0, scope, years));
+  if (!suits_a_history(first.job)) return nullptr;
+  if (is_leaf) {
+    TRY_ASSIGN(const bool is_fetched, years->fetch(places_of(first, scope->rect)));
+    if (!is_fetched) return nullptr;
+  }
+  return open_layers(order, std::move(first), years, plan, scope);
+}
+
+Result<std::shared_ptr<const Workload>> Workloads::open_from_maps(const Order& order,
+                                                                  const PlanSettings& plan,
+                                                                  const TaskScope* scope,
+                                                                  bool is_leaf) {
   if (order.kind == import_kind) {
     if (auto survey = survey_workload(order, store_, s3_, task_memory_bytes_)) return survey;
     TRY_ASSIGN(auto source, sources_.get(import_prefix + order.output_folder + order.carried, [&] {
@@ -90,13 +127,14 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     return import_workload(order, std::move(source), store_, cache_);
   }
   if (builder_of(order.kind) != nullptr) return open_builder(*this, order, store_);
-  if (order.form == OrderForm::whole_query) return open_whole_query(order, scope, is_leaf);
   if (is_for_a_region_table(order)) return open_region_table(order, scope);
   const bool has_layers = !order.layers.empty();
-  TRY_ASSIGN(Inputs inputs, has_layers ? inputs_of_layer(order, layer_of_pass(order), scope)
-                                       : inputs_of(order, scope));
-  inputs.grain_side = plan.grain_side;
+  const size_t layer = has_layers && !has_layers_in_each_task(order) ? layer_of_pass(order) : 0;
+  TRY_ASSIGN(Inputs inputs,
+             has_layers ? inputs_of_layer(order, layer, scope) : inputs_of(order, scope));
   if (is_leaf) fetch_ahead(*this, order, places_of(inputs, scope->rect));
+  if (has_layers_in_each_task(order)) return open_layers(order, std::move(inputs), {}, plan, scope);
+  inputs.grain_side = plan.grain_side;
   inputs.outputs =
       destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);
@@ -105,24 +143,35 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
   return as_pass_of_layers(order, std::move(pass));
 }
 
-// The first layer's regions serve them all. The order may carry the landmarks of each.
-Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
-                                                                    const TaskScope* scope,
-                                                                    bool is_leaf) {
-  std::vector<std::string> landmarks(std::max<size_t>(order.layers.size(), 1));
-  Reader carried(order.carried);
-  for (std::string& each : landmarks) each = carried.text();
-  order.carried.clear();
-  TRY_ASSIGN(Inputs first,
-             order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
-  if (is_leaf) fetch_ahead(*this, order, places_of(first, scope->rect));
+// The first layer's regions serve them all. A whole query may carry the landmarks of each.
+Result<std::shared_ptr<const Workload>> Workloads::open_layers(Order order, Inputs first,
+                                                               const Years& years,
+                                                               const PlanSettings& plan,
+                                                               const TaskScope* scope) {
+  std::vector<size_t> turns(std::max<size_t>(order.layers.size(), 1));
+  std::iota(turns.begin(), turns.end(), 0);
+  if (years) turns = years->turns();
   order.regions = first.regions;
-  first.landmarks = landmarks.front();
-  return whole_query(std::move(first), landmarks.size(), [this, order, landmarks](size_t layer) {
-    auto inputs = inputs_of_layer(order, layer, nullptr);
-    if (inputs) inputs->landmarks = landmarks[layer];
-    return inputs;
-  });
+  if (order.form == OrderForm::whole_query) {
+    std::vector<std::string> landmarks(turns.size());
+    Reader carried(order.carried);
+    for (std::string& each : landmarks) each = carried.text();
+    order.carried.clear();
+    first.landmarks = landmarks.front();
+    return whole_query(std::move(first), turns, [this, order, landmarks, years](size_t layer) {
+      auto inputs = inputs_of_layer(order, layer, nullptr, years);
+      if (inputs) inputs->landmarks = landmarks[layer];
+      return inputs;
+    });
+  }
+  std::vector<std::shared_ptr<const Workload>> passes;
+  for (size_t layer = 0; layer < turns.size(); ++layer) {
+    TRY_ASSIGN(Inputs inputs, layer == 0 ? first : inputs_of_layer(order, layer, scope, years));
+    inputs.grain_side = plan.grain_side;
+    inputs.derived.clear();  // All layers must have the same parts, so no table may answer one.
+    TRY_ASSIGN(passes.emplace_back(), analysis_of(first.job).open_pass(std::move(inputs), ""));
+  }
+  return layers_together(std::move(passes), std::move(turns), first.regions.get());
 }
 
 Result<std::shared_ptr<const Workload>> Workloads::open_region_table(const Order& order,
@@ -144,9 +193,9 @@ Result<std::shared_ptr<const Workload>> Workloads::open_region_table(const Order
   return region_table_pass(std::move(table));
 }
 
-Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer,
-                                          const TaskScope* scope) {
-  return inputs_of(order_of_layer(order, layer), scope).map_error([&](Error error) {
+Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer, const TaskScope* scope,
+                                          const Years& years) {
+  return inputs_of(order_of_layer(order, layer), scope, years).map_error([&](Error error) {
     const bool is_about_map = error.problem == Problem::bad_input && order.layers.size() > 1;
     return is_about_map ? about_layer(order.layers[layer].name, std::move(error)) : error;
   });
@@ -156,11 +205,16 @@ void Workloads::close_idle_imports(int rounds) {
   sources_.drop_idle(import_prefix, rounds);
 }
 
-Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
+Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope,
+                                    const Years& years) {
   const bool is_query = order.form != OrderForm::job;
   TRY_ASSIGN(Job job, read_job(Json::parse(json_of_request(order.request), nullptr, false)));
   Maps maps;
   for (const std::string& folder : order.map_folders) {
+    if (years) {
+      maps.push_back(years->map(folder));
+      continue;
+    }
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
     if (!is_query && !order.urgent) maps.back()->imported()->note_job();
   }
@@ -180,7 +234,7 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
   inputs.regions_key = order.regions_key;
   inputs.is_query = is_query;
   inputs.store_of_derived = store_;
-  if (!order.derived.empty()) inputs.derived = order.derived.front();
+  if (!order.derived.empty() && !years) inputs.derived = order.derived.front();
   if (!may_reuse(inputs.job))
     std::erase_if(inputs.derived, [](const Derived& each) { return each.kind == tables_kind; });
   return inputs;
@@ -227,9 +281,13 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
     const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
     watch.stored_bytes = 0;
-    const auto maps = open_maps_ahead(*this, order);
+    TRY_ASSIGN(auto workload, open_from_history(order, plan, &leaf, /*is_leaf=*/true));
+    std::vector<std::shared_ptr<const PackedMap>> maps;
     TaskBlocks blocks(must_task_label_cells ? 0 : task_memory_bytes_ / 4);
-    TRY_ASSIGN(const auto workload, open(order, plan, &leaf, /*is_leaf=*/true));
+    if (!workload) {
+      maps = open_maps_ahead(*this, order);
+      TRY_ASSIGN(workload, open_from_maps(order, plan, &leaf, /*is_leaf=*/true));
+    }
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
     if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
     return workload->run_leaf(rect, watch);

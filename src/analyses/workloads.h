@@ -10,6 +10,8 @@
 
 namespace patchcensus {
 
+class YearsOfQuery;
+
 // Such an order's request is what open_import_source reads. That of any other is for read_job.
 inline constexpr const char* import_kind = "import";
 
@@ -59,19 +61,30 @@ class Workloads {
   [[nodiscard]] const WorkerCache& cache() const { return cache_; }
 
  private:
-  Result<std::shared_ptr<const Workload>> open_whole_query(Order order, const TaskScope* scope,
-                                                           bool is_leaf);
+  using Years = std::shared_ptr<const YearsOfQuery>;  // If it is null, the maps' cells are read.
+
+  // Null unless a history has what the task reads.
+  Result<std::shared_ptr<const Workload>> open_from_history(const Order& order,
+                                                            const PlanSettings& plan,
+                                                            const TaskScope* scope, bool is_leaf);
+  Result<std::shared_ptr<const Workload>> open_from_maps(const Order& order,
+                                                         const PlanSettings& plan,
+                                                         const TaskScope* scope, bool is_leaf);
+  Result<std::shared_ptr<const Workload>> open_layers(Order order, Inputs first, const Years& years,
+                                                      const PlanSettings& plan,
+                                                      const TaskScope* scope);
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open_region_table(const Order& order,
                                                                           const TaskScope* scope);
   [[nodiscard]] Result<Inputs> inputs_of_layer(const Order& order, size_t layer,
-                                               const TaskScope* scope);
-  Result<Inputs> inputs_of(const Order& order, const TaskScope* scope);
+                                               const TaskScope* scope, const Years& years = {});
+  Result<Inputs> inputs_of(const Order& order, const TaskScope* scope, const Years& years = {});
 
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   S3Sources s3_;
   uint64_t task_memory_bytes_;
   Memo maps_{96 << 20};
+  Memo histories_{48 << 20};  // Their heads and pages.
   std::mutex mutex_;
   // Those too that only the loader holds. A map that was opened twice would have two memo keys.
   std::unordered_map<std::string, std::weak_ptr<const PackedMap>> open_maps_;

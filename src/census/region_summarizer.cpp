@@ -5,6 +5,7 @@
 #include "base/resting_place.h"
 #include "census/halve.h"
 #include "regions/masked_source.h"
+#include "regions/shared_masks.h"
 
 namespace patchcensus {
 
@@ -91,9 +92,9 @@ Result<OpenRegion> RegionSummarizer::summarize_region(
     uint32_t region, const Rect& rect, std::span<const PlacedPolygon> own_placed_polygons,
     std::vector<PatchFacts> rim) {
   const Rect part = intersect(rect, set_.box_of(region));
-  const Mask mask(set_, own_placed_polygons,
-                  job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part), &ruler_);
-  const MaskedSource masked(source_, mask, job_.reclass);
+  const Rect around = job_.frame(source_.info(), set_.box_of(region)).neighbourhood_of(part);
+  const auto mask = SharedMasks::mask_of(set_, own_placed_polygons, around, ruler_);
+  const MaskedSource masked(source_, *mask, job_.reclass);
   const auto code = source_.uniform_code(part);
   const bool is_blank = code && reclassed(job_.reclass, *code) == no_data;
   Summarizer summarizer = summarizer_for(region, is_blank ? source_ : masked);
@@ -101,7 +102,7 @@ Result<OpenRegion> RegionSummarizer::summarize_region(
   tiles_labeled_ += summarizer.tiles_labeled();
   Totals totals = summarizer.take_totals();
   if (auto sums = credits_.extract(region)) totals.across_borders = std::move(sums.mapped());
-  return OpenRegion{region, std::move(summary), std::move(totals), mask.cells_in(part)};
+  return OpenRegion{region, std::move(summary), std::move(totals), mask->cells_in(part)};
 }
 
 Result<RegionSummary> RegionSummarizer::join(RegionSummary first, RegionSummary second) {

@@ -34,7 +34,7 @@ auto fields_of(T& v) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
                     v.max_stored_bytes, v.submitted_ms, v.form, v.layers, v.derived, v.gives_way,
-                    v.traceparent);
+                    v.traceparent, v.place);
   }
   if constexpr (is_same_v<Plain, OrderedLayer>) return std::tie(v.name, v.regions_key);
   if constexpr (is_same_v<Plain, Derived>) return std::tie(v.kind, v.folder);

@@ -90,4 +90,8 @@ void write(Writer& out, const PackList& list);
 [[nodiscard]] std::string encode(const Manifest& manifest);
 [[nodiscard]] Result<Manifest> decode_manifest(std::string_view bytes);
 
+// All that a stored manifest says, apart from its packs. The second gives a manifest without any.
+[[nodiscard]] std::string description_of_manifest(std::string_view bytes);
+[[nodiscard]] Result<Manifest> decode_description(std::string_view description);
+
 }  // namespace patchcensus

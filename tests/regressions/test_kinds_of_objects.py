@@ -17,6 +17,7 @@ LONG = {"raster": "land", "patches": True, "patch_classes": list(range(1, 10_000
 # Every format of the program is either in one of these lists, or is damaged by the test below.
 NEVER_AN_OBJECT = {"rec", "ask", "saw", "pls", "fnd", "see", "qry", "chi", "fld", "die"}
 MADE_AGAIN_BY_EACH_ATTEMPT = {"til", "med", "pts", "tre", "sub", "dat"}
+OF_STORED_INDEXES = {"his", "hip", "hit"}  # The cluster builds those again by itself.
 
 
 def fill(cluster, tmp_path):
@@ -67,7 +68,7 @@ def test_every_format_that_stays_in_the_store_is_checked(small, bucket, tmp_path
 
     needed = [name for name in whole if whole[name] and is_needed(name)]
     formats = {tag for file in SOURCE.rglob("*.[ch]*") for tag in re.findall(r'"PC([a-z]{3})\d{3}"', file.read_text())}
-    assert {format_of(whole[name]) for name in needed} == formats - NEVER_AN_OBJECT - MADE_AGAIN_BY_EACH_ATTEMPT
+    assert {format_of(whole[name]) for name in needed} == formats - NEVER_AN_OBJECT - MADE_AGAIN_BY_EACH_ATTEMPT - OF_STORED_INDEXES
     heads = [name for name in needed if name.endswith(("/manifest", "/result", "/geojson"))]
     directories = [name for name in needed if name.endswith(".directory")]
     for names in heads, directories, set(needed) - {*heads, *directories}:  # A damaged object hides those that it names.

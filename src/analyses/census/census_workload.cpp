@@ -179,13 +179,14 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   return outcome;
 }
 
-// Noise has too many patches to get a fold. A city has a quarter as many.
+// Noise has too many patches to get a fold. A city has a quarter as many. A year of a history has
+// no packs.
 bool is_folded_pack(const Inputs& inputs, const Rect& rect) {
   const PackedMap* const map = inputs.map->imported();
   if (map == nullptr || inputs.map->index() == nullptr || !inputs.job.uses_index()) return false;
   const PackGrid grid = map->manifest().grid();
   const size_t pack = grid.index_at(rect.col, rect.row);
-  return rect == grid.rect_of(pack) &&
+  return rect == grid.rect_of(pack) && pack < map->manifest().packs.size() &&
          map->manifest().packs[pack].estimated_patches <= rect.cell_count() / 20;
 }
 

@@ -1,5 +1,6 @@
 #include "control/query/query_plan.h"
 
+#include "analyses/history/years_of_query.h"
 #include "analyses/layer_orders.h"
 #include "analyses/regions/across_borders.h"
 #include "analyses/request_tail.h"
@@ -34,6 +35,13 @@ constexpr uint64_t little_cost = uint64_t{1} << 26;
 
 constexpr uint64_t max_cost_on_one_worker = uint64_t{1} << 31;
 constexpr uint64_t max_cost = uint64_t{1} << 38;
+
+// Each further piece would read the same part of a history again. A circle of 10 km in nine years
+// of 10 m costs about half of this.
+constexpr uint64_t most_cost_of_piece_of_history = 80'000'000;
+
+// The root of a piece that is cut by place holds the results of all its layers.
+constexpr uint64_t most_entries_of_layers_together = 4096;
 
 // The sums of so many regions across their borders can travel with every task.
 constexpr uint64_t most_regions_weighed_in_parts = 500;
@@ -79,6 +87,21 @@ double cost_of_buffers(const RegionSet* regions) {
   return cost_of_a_row * static_cast<double>(rows);
 }
 
+Result<double> cost_of_shapes(const PlacedMap& placed, const MapRecord& map,
+                              const MapInfo& measured, const Rect& bounds, uint64_t cells) {
+  const double of_buffers = cost_of_buffers(placed.regions.get());
+  if (!placed.request_tail) return of_buffers;
+  TRY_ASSIGN(const double of_all, cost_of_tail(*placed.request_tail, map.folder, measured, bounds));
+  // Nothing is drawn between scattered regions.
+  return of_buffers + of_all * std::min(1.0, static_cast<double>(cells) /
+                                                 static_cast<double>(bounds.cell_count()));
+}
+
+bool fits_layers_together(const Extent& extent, size_t layers) {
+  return extent.cells <= most_cells_from_a_history &&
+         extent.regions * layers <= most_entries_of_layers_together;
+}
+
 Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved, size_t layer,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells) {
   Job job = resolved.job;
@@ -100,14 +123,8 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const auto guessed = static_cast<uint64_t>(
       std::min<double>(static_cast<double>(cells) * cost_of_neighbours(job, measured, bounds),
                        max_cost_on_one_worker));
-  double of_shapes = cost_of_buffers(regions);
-  if (const auto& tail = placed.front().request_tail) {
-    TRY_ASSIGN(const double of_all,
-               cost_of_tail(*tail, resolved.maps[layer].record.folder, measured, bounds));
-    // Nothing is drawn between scattered regions.
-    of_shapes += of_all * std::min(1.0, static_cast<double>(cells) /
-                                            static_cast<double>(bounds.cell_count()));
-  }
+  TRY_ASSIGN(const double of_shapes,
+             cost_of_shapes(placed.front(), resolved.maps[layer].record, measured, bounds, cells));
   const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent) + guessed +
                          static_cast<uint64_t>(std::min<double>(of_shapes, 64 * max_cost));
 
@@ -140,15 +157,32 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
     }
   }
   // Those two take a pass of their own over the landscape first, which only one worker can do.
+  const bool is_whole = order.form == OrderForm::whole_query;
   const bool needs_landmarks = crosses_borders && !sieve_of(job) && !wants_whole_areas(job) &&
-                               order.form == OrderForm::whole_query &&
+                               is_whole &&
                                landscape.cell_count() > most_cells_without_landmarks * tiny_cells;
-  return LayerPlan{.cost = cost,
-                   .guessed_cost = guessed,
-                   .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
-                   .order = std::make_shared<const Order>(std::move(order)),
-                   .landscape = needs_landmarks ? landscape : Rect(),
-                   .can_be_cut = can_be_cut};
+  return LayerPlan{
+      .cost = cost,
+      .guessed_cost = guessed,
+      .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
+      .order = std::make_shared<const Order>(std::move(order)),
+      .landscape = needs_landmarks ? landscape : Rect(),
+      .can_be_cut = can_be_cut,
+      .suits_history = suits_a_history(resolved.job) &&
+                       (is_whole || fits_layers_together(extent, resolved.layer_count()))};
+}
+
+std::string listed_history(const MapRecord& map) {
+  const auto found = std::ranges::find(map.indexing.listed, history_kind, &ListedIndex::kind);
+  return found == map.indexing.listed.end() ? "" : found->folder;
+}
+
+bool can_join_piece(const LayerPlan& layer, const LayerPlan& last, uint64_t cost_of_piece,
+                    uint64_t most_cost) {
+  if (layer.order != last.order || layer.history != last.history) return false;
+  if (layer.order->form != OrderForm::whole_query) return !layer.history.empty();
+  if (!layer.history.empty()) most_cost = std::max(most_cost, most_cost_of_piece_of_history);
+  return cost_of_piece + layer.cost <= most_cost;
 }
 
 // All of the request but what chooses the regions and the metrics.
@@ -260,7 +294,8 @@ Result<QueryPlan> plan_query(const std::string& account,
       TRY(reserve(plan.memory_bytes));
       plan.layers.push_back(std::move(*own));
     }
-    const LayerPlan& added = plan.layers.back();
+    LayerPlan& added = plan.layers.back();
+    if (added.suits_history) added.history = listed_history(resolved.maps[layer].record);
     const uint64_t of_layer = std::min(added.cost, 64 * max_cost);
     cost += of_layer;
     sure_cost += of_layer - added.guessed_cost + cost_of_rims(added.landscape, resolved.job);
@@ -278,9 +313,8 @@ std::vector<QueryPiece> QueryPlan::pieces_of(std::span<const size_t> some_layers
   std::vector<QueryPiece> pieces;
   for (const size_t number : some_layers) {
     const LayerPlan& layer = layers[number];
-    if (pieces.empty() || layers[pieces.back().layers.back()].order != layer.order ||
-        layer.order->form != OrderForm::whole_query ||
-        pieces.back().cost + layer.cost > most_cost) {
+    if (pieces.empty() || !can_join_piece(layer, layers[pieces.back().layers.back()],
+                                          pieces.back().cost, most_cost)) {
       pieces.emplace_back();
     }
     pieces.back().layers.push_back(number);

@@ -2,6 +2,8 @@
 //
 //     A farm in 40 years       a piece or a few, each of which one worker does whole
 //     A town in 40 years       whole pieces of a few years each, which run side by side
+//     A town with a history    one piece for all its years, so that its blocks are read once
+//     A county with a history  the same, but it is cut by place
 //     A state in 40 years      a piece for each year, which is cut by place as a job is
 //     mesh_cbc of a farm       the same, for the years whose landmarks are not known
 //
@@ -32,6 +34,10 @@ struct LayerPlan {
   // Empty, or the landscape whose landmarks (census/landmarks.h) its order must carry.
   Rect landscape;
   bool can_be_cut = false;  // By place. It then needs no landmarks.
+
+  // The folder of the history that its cells can come from, if there is one.
+  std::string history;
+  bool suits_history = false;
 };
 
 struct QueryPiece {
@@ -46,7 +52,8 @@ struct QueryPlan {
   bool has_outrun_its_price = false;  // It was small until then.
   uint64_t memory_bytes = 0;          // Of its orders and polygons.
 
-  // Layers are added to a whole piece while it costs no more than `most_cost`.
+  // Layers are added to a whole piece while it costs no more than `most_cost`. Those of one history
+  // stay together up to a higher cost, and also if they are cut by place.
   [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,
                                                   uint64_t most_cost) const;
   [[nodiscard]] Order order_of(const QueryPiece& piece) const;
