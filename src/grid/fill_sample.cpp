@@ -211,8 +211,8 @@ double FillSample::grain() const {
             std::tuple(cell[-1], cell[-rect.cols], cell[-rect.cols - 1]);
         if (std::ranges::count(std::array{*cell, west, north, corner}, no_data) > 0) continue;
         faces += int{*cell != west} + int{*cell != north};
-        edges += int{*cell != west && (north == corner || row == 1)} +
-                 int{*cell != north && (west == corner || col == 1)};
+        // An edge that only enters the square is not counted, or a drawing would have many.
+        edges += int{*cell != west && north == corner} + int{*cell != north && west == corner};
       }
     }
   }
