@@ -57,7 +57,11 @@ bool may_have_years(std::string_view json) {
   return json.find(R"("years":)") != json.npos;
 }
 
-std::string request_of_layer(const std::string& text, const std::string& name) {
+}  // namespace
+
+std::string request_of_layer(const Order& order, size_t layer) {
+  const std::string& text = order.request;
+  const std::string& name = order.layers[layer].name;
   const std::string_view json = json_of_request(text);
   if (json.find(map_legends) == std::string::npos && !may_have_years(json)) return text;
   Json request = Json::parse(json, nullptr, false);
@@ -70,8 +74,6 @@ std::string request_of_layer(const std::string& text, const std::string& name) {
   request.erase(map_legends);
   return request.dump().append(text, json.size());
 }
-
-}  // namespace
 
 std::string name_of_layer(std::string_view request, size_t layer, const std::string& map) {
   if (!may_have_years(request = json_of_request(request))) return map;
@@ -94,7 +96,7 @@ std::string carried_within_layer(const Order& order) {
 Order order_of_layer(const Order& order, size_t layer) {
   Order own = order;
   own.layers.clear();
-  own.request = request_of_layer(order.request, order.layers[layer].name);
+  own.request = request_of_layer(order, layer);
   own.map_folders = {order.map_folders[layer]};
   if (!order.derived.empty()) own.derived = {order.derived[layer]};
   own.regions_key = order.layers[layer].regions_key;

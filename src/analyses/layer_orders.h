@@ -22,6 +22,7 @@ inline constexpr const char* map_legends = "map_legends";
 [[nodiscard]] std::string carried_within_layer(const Order& order);
 
 // What would be ordered for that map alone.
+[[nodiscard]] std::string request_of_layer(const Order& order, size_t layer);
 [[nodiscard]] Order order_of_layer(const Order& order, size_t layer);
 
 // `pass` is that of order_of_layer, for the layer_of_pass.

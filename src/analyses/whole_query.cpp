@@ -32,9 +32,8 @@ WholeLayer compressed_if_worth_it(WholeLayer layer) {
 
 class WholeQuery final : public Workload {
  public:
-  WholeQuery(Inputs first, std::vector<size_t> turns,
-             std::function<Result<Inputs>(size_t)> open_layer)
-      : first_(std::move(first)), turns_(std::move(turns)), open_layer_(std::move(open_layer)) {}
+  WholeQuery(Inputs first, QueryLayers layers)
+      : first_(std::move(first)), layers_(std::move(layers)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea area = census_work_area(first_.map, first_.bounds(), plan);
@@ -48,20 +47,14 @@ class WholeQuery final : public Workload {
   }
 
   Result<Product> run_leaf(const Rect& /*rect*/, LeafWatch& watch) const override {
-    std::vector<WholeLayer> layers(turns_.size());
-    const SharedMasks masks(turns_.size() > 1 ? first_.regions.get() : nullptr);
+    std::vector<WholeLayer> layers(layers_.turns.size());
+    const SharedMasks masks(layers_.turns.size() > 1 ? first_.regions.get() : nullptr);
     uint64_t text_bytes = 0;
-    for (const size_t layer : turns_) {
-      TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
-      std::string numbers;
-      if (analysis_of(inputs.job).name == census_kind) {
-        inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
-      }
-      TRY_ASSIGN(ResultDocument result, run_with_inline_patches(std::move(inputs), watch));
-      WholeLayer whole{as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
-                       std::move(result.regions)};
-      TRY(check_query_result_bytes(text_bytes += whole.text_bytes()));
-      layers[layer] = compressed_if_worth_it(std::move(whole));
+    for (std::optional<size_t> ended; const size_t layer : layers_.turns) {
+      const bool repeats = ended && layers_.repeats && layers_.repeats(*ended, layer);
+      TRY_ASSIGN(layers[layer], repeats ? layers[*ended] : compute(layer, watch));
+      TRY(check_query_result_bytes(text_bytes += layers[layer].text_bytes()));
+      ended = layer;
     }
     return Product{answer_of_layers(layers)};
   }
@@ -73,13 +66,24 @@ class WholeQuery final : public Workload {
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    return outcome_of_query(turns_.size(), answer);
+    return outcome_of_query(layers_.turns.size(), answer);
   }
 
  private:
+  Result<WholeLayer> compute(size_t layer, LeafWatch& watch) const {
+    TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : layers_.open(layer));
+    std::string numbers;
+    if (analysis_of(inputs.job).name == census_kind) {
+      inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
+    }
+    TRY_ASSIGN(ResultDocument result, run_with_inline_patches(std::move(inputs), watch));
+    return compressed_if_worth_it(
+        {as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
+         std::move(result.regions)});
+  }
+
   Inputs first_;
-  std::vector<size_t> turns_;
-  std::function<Result<Inputs>(size_t)> open_layer_;
+  QueryLayers layers_;
 };
 
 }  // namespace
@@ -125,10 +129,8 @@ Result<Outcome> outcome_of_query(size_t layers, std::string_view answer) {
   return fail(Problem::failed, "A worker's answer cannot be read; please report this as a bug.");
 }
 
-std::shared_ptr<const Workload> whole_query(
-    Inputs first, std::vector<size_t> turns,
-    std::function<Result<Inputs>(size_t layer)> open_layer) {
-  return std::make_shared<WholeQuery>(std::move(first), std::move(turns), std::move(open_layer));
+std::shared_ptr<const Workload> whole_query(Inputs first, QueryLayers layers) {
+  return std::make_shared<WholeQuery>(std::move(first), std::move(layers));
 }
 
 }  // namespace patchcensus

@@ -14,10 +14,15 @@ inline constexpr uint64_t max_query_result_bytes = uint64_t{128} << 20;
 [[nodiscard]] Result<std::string> query_answer(const Outcome& outcome);
 [[nodiscard]] Result<Outcome> outcome_of_query(size_t layers, std::string_view answer);
 
-// `first` is for the first of the layers, which all lie on its grid and share its regions. `turns`
-// has their numbers, in the order in which they are to be computed.
-[[nodiscard]] std::shared_ptr<const Workload> whole_query(
-    Inputs first, std::vector<size_t> turns,
-    std::function<Result<Inputs>(size_t layer)> open_layer);
+struct QueryLayers {
+  std::vector<size_t> turns;  // Their numbers, in the order in which they are to be computed.
+  std::function<Result<Inputs>(size_t layer)> open;
+
+  // If set, and true, that layer has the result of the one whose turn has just ended.
+  std::function<bool(size_t ended, size_t layer)> repeats;
+};
+
+// `first` is for the first of the layers, which all lie on its grid and share its regions.
+[[nodiscard]] std::shared_ptr<const Workload> whole_query(Inputs first, QueryLayers layers);
 
 }  // namespace patchcensus

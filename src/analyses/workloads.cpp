@@ -158,11 +158,18 @@ Result<std::shared_ptr<const Workload>> Workloads::open_layers(Order order, Inpu
     for (std::string& each : landmarks) each = carried.text();
     order.carried.clear();
     first.landmarks = landmarks.front();
-    return whole_query(std::move(first), turns, [this, order, landmarks, years](size_t layer) {
-      auto inputs = inputs_of_layer(order, layer, nullptr, years);
+    const auto shared = std::make_shared<const Order>(std::move(order));
+    const auto open_layer = [this, shared, landmarks, years](size_t layer) {
+      auto inputs = inputs_of_layer(*shared, layer, nullptr, years);
       if (inputs) inputs->landmarks = landmarks[layer];
       return inputs;
-    });
+    };
+    // The same steps would read the same cells, and so come to the same result.
+    const auto repeats = [shared, years](size_t ended, size_t layer) {
+      return years && years->look_alike(ended, layer) &&
+             request_of_layer(*shared, ended) == request_of_layer(*shared, layer);
+    };
+    return whole_query(std::move(first), {std::move(turns), open_layer, repeats});
   }
   std::vector<std::shared_ptr<const Workload>> passes;
   for (size_t layer = 0; layer < turns.size(); ++layer) {
@@ -224,8 +231,13 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope,
     return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
   const auto changes_for = [&](const Job& fitted, const MapInfo& map) {
-    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this),
-                      scope == nullptr && !is_query);
+    // Without overlays, it asks only for the map's own description.
+    const OpenMap open =
+        [&](const std::string& folder) -> Result<std::shared_ptr<const PackedMap>> {
+      if (!years || !overlays_of(fitted).empty()) return open_map(folder);
+      return std::shared_ptr<const PackedMap>(years, years->map(folder)->imported());
+    };
+    return changes_in(order, fitted, map, *store_, open, scope == nullptr && !is_query);
   };
   TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for, changes_for));
   inputs.store = is_query ? nullptr : store_;

@@ -1,5 +1,7 @@
 #include "history/block_history.h"
 
+#include <utility>
+
 #include "base/compression.h"
 
 namespace patchcensus {
@@ -111,6 +113,37 @@ bool BlockHistory::open(std::string_view record, const Rect& block, size_t years
   return in.finished() && !years_.empty() && !years_.front().whole.empty();
 }
 
+bool BlockHistory::for_runs_of(size_t year, const auto& visit) {
+  const size_t first = years_[year - 1].end_run;
+  const size_t end = years_[year].end_run;
+  if (first == end) return true;
+  if (!decompress_runs()) return false;
+  const uint8_t* const low = runs_[low_gaps].data();
+  const uint8_t* const high = runs_[high_gaps].data();
+  const uint8_t* const lengths = runs_[run_lengths].data();
+  const uint8_t* const codes = runs_[run_codes].data();
+  const size_t cells = block_.cell_count();
+  for (size_t run = first, at = 0; run < end; ++run) {
+    at += low[run] + (size_t{high[run]} << 8);
+    const size_t length = lengths[run] + size_t{1};
+    if (at + length > cells || !visit(at, length, codes[run])) return false;
+    at += length;
+  }
+  return true;
+}
+
+bool BlockHistory::is_unchanged_in(size_t year, const Rect& part) {
+  const auto cols = static_cast<size_t>(block_.cols);
+  const size_t first = (part.row - block_.row) * cols + (part.col - block_.col);
+  const size_t end = first + (part.rows - 1) * cols + part.cols;
+  const auto misses_it = [&](size_t at, size_t length, uint8_t /*code*/) {
+    if (at + length <= first || at >= end) return true;
+    const size_t past_its_west = (std::max(at, first) - first) % cols;
+    return std::cmp_greater_equal(past_its_west, part.cols) && past_its_west + length <= cols;
+  };
+  return years_[year].whole.empty() && for_runs_of(year, misses_it);
+}
+
 const Cells* BlockHistory::cells_in(size_t year, const SeriesBytes& bytes) {
   size_t at = year;
   while (years_[at].whole.empty()) --at;
@@ -121,8 +154,13 @@ const Cells* BlockHistory::cells_in(size_t year, const SeriesBytes& bytes) {
     if (!bytes.decode(years_[at].whole, block_, cells_)) return nullptr;
     bytes_ = bytes.bytes();
   }
+  const auto write_run = [cells = cells_.data(), known = std::span(bytes_)](
+                             size_t start, size_t length, uint8_t code) {
+    if (code < known.size()) std::memset(cells + start, known[code], length);
+    return code < known.size();
+  };
   while (at < year) {
-    if (!apply_runs(++at)) return nullptr;
+    if (!for_runs_of(++at, write_run)) return nullptr;
   }
   year_ = year;
   return &cells_;
@@ -141,27 +179,6 @@ bool BlockHistory::decompress_runs() {
     }
   }
   runs_ = std::move(runs);
-  return true;
-}
-
-bool BlockHistory::apply_runs(size_t year) {
-  const size_t first = years_[year - 1].end_run;
-  const size_t end = years_[year].end_run;
-  if (first == end) return true;
-  if (!decompress_runs()) return false;
-  const uint8_t* const low = runs_[low_gaps].data();
-  const uint8_t* const high = runs_[high_gaps].data();
-  const uint8_t* const lengths = runs_[run_lengths].data();
-  const uint8_t* const codes = runs_[run_codes].data();
-  const std::span<const uint8_t> bytes = bytes_;
-  const std::span<uint8_t> cells(cells_.data(), block_.cell_count());
-  for (size_t run = first, at = 0; run < end; ++run) {
-    at += low[run] + (size_t{high[run]} << 8);
-    const size_t length = lengths[run] + size_t{1};
-    if (at + length > cells.size() || codes[run] >= bytes.size()) return false;
-    std::memset(&cells[at], bytes[codes[run]], length);
-    at += length;
-  }
   return true;
 }
 

@@ -65,6 +65,9 @@ class BlockHistory {
   // Null if the record is malformed. Asking for the years in their order is quickest.
   [[nodiscard]] const Cells* cells_in(size_t year, const SeriesBytes& bytes);
 
+  // True only if `part` has the same cells in that year as in the one before. Requires: year > 0.
+  [[nodiscard]] bool is_unchanged_in(size_t year, const Rect& part);
+
  private:
   struct Year {
     std::string_view whole;  // If it is empty, the year is its runs.
@@ -72,7 +75,10 @@ class BlockHistory {
   };
 
   [[nodiscard]] bool decompress_runs();
-  [[nodiscard]] bool apply_runs(size_t year);
+
+  // Tells `visit` each run's first cell, its length and the position of its code, until that
+  // returns false. False too if the runs are malformed.
+  [[nodiscard]] bool for_runs_of(size_t year, const auto& visit);
 
   Rect block_;
   std::vector<Year> years_;

@@ -13,6 +13,9 @@ constexpr Shape block_of_history{block_side, block_side};
 constexpr Duration time_to_read_a_directory = std::chrono::milliseconds(50);
 constexpr size_t most_pages_with_the_head = 4;
 
+// A place of more blocks hardly ever stays the same for a year.
+constexpr size_t most_parts_noted = 64;
+
 // Three tiles of land, which arrive in 5 ms. Another read costs more, and may be a slow one.
 constexpr uint64_t widest_gap_between_tiles_bytes = 512 << 10;
 
@@ -186,13 +189,25 @@ Result<bool> PlaceHistory::read(size_t year, std::span<const Code> classes, cons
                                 const Reclass& reclass, Cells& cells) {
   CHECK(head().rect().contains(rect), "{} lies outside a history", to_string(rect));
   TRY_ASSIGN(const bool is_here, fetch({&rect, 1}));
-  if (!is_here) return false;
   const std::lock_guard lock(mutex_);
+  has_all_parts_read_ &= is_here;
+  if (!is_here) return false;
   const SeriesBytes bytes(head().codes, reclass);
   cells.reset(rect);
   cells.palette = bytes.palette_for(classes);
   for (const Rect& part : blocks_of(rect)) {
     if (!copy_block(year, bytes, part, cells)) return give_up();
+  }
+  return true;
+}
+
+bool PlaceHistory::has_read_no_change(size_t year, size_t later_in_head) {
+  const std::lock_guard lock(mutex_);
+  if (is_bad_ || !has_all_parts_read_) return false;
+  while (year++ < later_in_head) {
+    for (const Rect& part : parts_read_) {
+      if (!blocks_.at(corner_of(part, block_of_history)).is_unchanged_in(year, part)) return false;
+    }
   }
   return true;
 }
@@ -208,6 +223,9 @@ bool PlaceHistory::copy_block(size_t year, const SeriesBytes& bytes, const Rect&
   const bool is_new = !blocks_.contains(corner);
   const bool has_room = (blocks_.size() + 1) * block_side * block_side <= room_for_cells_;
   BlockHistory& block = !is_new || has_room ? blocks_[corner] : passing_block_;
+  has_all_parts_read_ &= &block != &passing_block_ && parts_read_.size() < most_parts_noted;
+  if (has_all_parts_read_ && std::ranges::count(parts_read_, part) == 0)
+    parts_read_.push_back(part);
   if (is_new) {
     const Rect tile = square_at(part, history_tile, head().rect());
     const std::string_view record = block_of_tile(tiles_.at(corner_of(part, history_tile)),

@@ -46,6 +46,9 @@ class PlaceHistory {
   [[nodiscard]] Result<bool> read(size_t year, std::span<const Code> classes, const Rect& rect,
                                   const Reclass& reclass, Cells& cells);
 
+  // True only if all that has been read so far has the same cells in both years.
+  [[nodiscard]] bool has_read_no_change(size_t year, size_t later_in_head);
+
  private:
   struct Opened {
     HistoryHead head;
@@ -74,6 +77,8 @@ class PlaceHistory {
   std::map<Corner, std::string> tiles_;
   uint64_t bytes_of_tiles_ = 0;
   std::map<Corner, BlockHistory> blocks_;
+  std::vector<Rect> parts_read_;  // Each lies within a block that has an object.
+  bool has_all_parts_read_ = true;
   BlockHistory passing_block_;  // For those that find no room.
 };
 

@@ -94,4 +94,7 @@ void write(Writer& out, const PackList& list);
 [[nodiscard]] std::string description_of_manifest(std::string_view bytes);
 [[nodiscard]] Result<Manifest> decode_description(std::string_view description);
 
+// Whether they differ only in the checksums of their manifests. Requires: both can be decoded.
+[[nodiscard]] bool describe_alike(std::string_view description, std::string_view other);
+
 }  // namespace patchcensus

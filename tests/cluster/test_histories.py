@@ -10,7 +10,7 @@ from sample_regions import awkward_polygons, box, polygon, save_regions
 
 SIZE = (8400, 4200)  # A query cuts so large a place into parts.
 YEARS = (1985, 1990, 1991, 2020)
-SETTINGS = ("--control-nodes", 1, "--set", "collect_every_seconds=1")
+SETTINGS = ("--control-nodes", 1, "--set", "collect_every_seconds=1", "--set", "index_pause_seconds=1", "--set", "index_min_cells=0")
 
 
 def add_year(cluster, series, year, seed=1):
@@ -68,6 +68,7 @@ def test_places_in_any_years_get_the_same_answers_as_without_a_history(new_clust
         {"edge_depth": 2},
         {"metrics": ["area_md", "np"]},
         {"barriers": "wall"},
+        {"mask": "land_1990:3"},
     ]
     dice = random.Random(1)
     names = [f"land_{year}" for year in YEARS]

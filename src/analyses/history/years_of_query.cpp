@@ -18,6 +18,8 @@ constexpr uint64_t cells_for_a_byte_of_history = 4;
 // And this much besides for each place. It arrives in a third of the round trip that it saves.
 constexpr uint64_t spare_bytes_of_history = 2 << 20;
 
+// It vouches for no origin, so nothing that is remembered stands in for its cells. look_alike
+// depends on seeing every read.
 class YearOfHistory final : public CellSource, public MapIndex {
  public:
   YearOfHistory(std::shared_ptr<PlaceHistory> history, std::shared_ptr<const PackedMap> described,
@@ -98,7 +100,7 @@ Result<std::shared_ptr<const YearsOfQuery>> YearsOfQuery::open(const Order& orde
   const auto years = std::make_shared<YearsOfQuery>();
   TRY_ASSIGN(years->history_, PlaceHistory::open(terms, order.map_folders, order.place));
   if (!years->history_) return nullptr;
-  std::vector<size_t> year_of;
+  std::vector<size_t>& year_of = years->year_of_;
   for (const std::string& folder : order.map_folders) {
     const HistoryYear& year =
         years->history_->head().years[year_of.emplace_back(years->history_->year_of(folder))];
@@ -111,6 +113,12 @@ Result<std::shared_ptr<const YearsOfQuery>> YearsOfQuery::open(const Order& orde
   std::iota(years->turns_.begin(), years->turns_.end(), 0);
   std::ranges::stable_sort(years->turns_, {}, [&](size_t map) { return year_of[map]; });
   return years;
+}
+
+bool YearsOfQuery::look_alike(size_t earlier, size_t later) const {
+  const std::vector<HistoryYear>& years = history_->head().years;
+  return describe_alike(years[year_of_[earlier]].description, years[year_of_[later]].description) &&
+         history_->has_read_no_change(year_of_[earlier], year_of_[later]);
 }
 
 Result<bool> YearsOfQuery::fetch(std::span<const Rect> places) const {

@@ -37,9 +37,14 @@ class YearsOfQuery {
   // The numbers of the order's maps, in the order in which they are read most quickly.
   [[nodiscard]] const std::vector<size_t>& turns() const { return turns_; }
 
+  // True only if both maps have the same description, and the same cells wherever any map has been
+  // read so far. Requires: `earlier` does not come after `later` in turns().
+  [[nodiscard]] bool look_alike(size_t earlier, size_t later) const;
+
  private:
   std::shared_ptr<PlaceHistory> history_;
   std::map<std::string, std::shared_ptr<const CellSource>> maps_;
+  std::vector<size_t> year_of_;  // Each of the order's maps.
   std::vector<size_t> turns_;
 };
 

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "analyses/layer_orders.h"
 #include "analyses/whole_query.h"
 #include "analyses/workloads.h"
 #include "history/history_format.h"
@@ -116,6 +117,7 @@ class HistoryOfSeries : public testing::Test {
                       })
                     : run_order(workloads, order);
       reported = bad_derived_of_thread;
+      cells_labeled = watch.cells_done;
     }).join();
     TRY(outcome);
     std::vector<std::string> texts = outcome->entry_texts;
@@ -155,6 +157,7 @@ class HistoryOfSeries : public testing::Test {
   std::vector<std::string> maps;
   Rect whole;
   std::vector<std::string> reported;
+  uint64_t cells_labeled = 0;
   std::unique_ptr<Workloads> worker =
       std::make_unique<Workloads>(borrowed<Store>(store), WorkerCache());
 };
@@ -183,6 +186,43 @@ TEST_F(HistoryOfSeries, AnyWindowInAnyYearsGivesThePlainAnswerWithoutReadingAMap
   }
   const auto years = ask(*worker, order_for(island)).value();
   EXPECT_EQ(std::set(years.begin(), years.end()).size(), 4);
+}
+
+// Each year changes a few cells, some of them in the margins that a job reads round its window.
+TEST_F(HistoryOfSeries, AYearRepeatsAResultOnlyIfNothingThatItWouldReadHasChanged) {
+  constexpr int64_t side = 300;
+  std::mt19937 dice(1);
+  const auto below = [&](int64_t end) { return static_cast<int64_t>(dice() % end); };
+  std::vector<Code> codes(side * side);
+  for (size_t i = 0; i < codes.size(); ++i)
+    codes[i] = 1 + static_cast<Code>((i % side / 7 + i / side / 5) % 3);
+  std::vector<size_t> years(12);
+  std::iota(years.begin(), years.end(), 0);
+  for (const size_t year : years) {
+    for (int change = 0; change < 60; ++change)
+      codes[below(side * side)] = 1 + static_cast<Code>(below(3));
+    codes[0] = year == 5 ? 9 : 1;  // A class that only one map has.
+    DrawnMap map({side, side}, codes);
+    if (year == 8) map.about.warnings = {"Only this map has a warning."};
+    add_year(map);
+  }
+  ASSERT_TRUE(build(folder));
+  const Json legends = {{{"maps", {"2"}}, {"legend", {{"1", {{"name", "Forest"}}}}}}};
+  const std::array requests{Json::object(), Json{{"edge_depth", 3}}, Json{{"reclass", {{"9", 1}}}},
+                            Json{{"mmu", "30cells"}, {"mmu_fill", 2}},
+                            Json{{map_legends, legends}}};
+  size_t repeated = 0;
+  for (size_t turn = 0; turn < 100; ++turn) {
+    const Rect window{230 + below(40), below(side - 30), 1 + below(30), 1 + below(30)};
+    if (turn % 3 == 0) std::ranges::shuffle(years, dice);
+    const size_t count = turn % 2 == 0 ? years.size() : 3;
+    expect_the_plain_answer(
+        order_for(window, requests[turn % requests.size()],
+                  {years.begin(), years.begin() + static_cast<ptrdiff_t>(count)}));
+    repeated += cells_labeled < count * window.cell_count() ? 1 : 0;
+  }
+  EXPECT_GT(repeated, 20);
+  EXPECT_LT(repeated, 100);
 }
 
 TEST_F(HistoryOfSeries, LayersThatAreCutTogetherEqualEachByItself) {

@@ -70,6 +70,35 @@ TEST(BlockHistory, AnyYearInAnyOrderUnderAnyReclassHasItsOwnCells) {
   }
 }
 
+TEST(BlockHistory, APartIsCalledUnchangedOnlyIfItIs) {
+  size_t unchanged = 0;
+  size_t called_so = 0;
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    std::mt19937 dice(seed);
+    const auto below = [&](int64_t end) { return static_cast<int64_t>(dice() % end); };
+    const Rect block = random_block(dice);
+    const std::vector<Cells> years = random_years(block, dice);
+    const std::string record = record_of(years);
+    BlockHistory history;
+    ASSERT_TRUE(history.open(record, block, years.size()));
+    for (size_t turn = 0; turn < 200 * (years.size() - 1); ++turn) {
+      const size_t year = 1 + turn / 200;
+      const Rect part =
+          intersect(block, {block.col - 5 + below(block.cols + 5), block.row + below(block.rows),
+                            6 + below(turn % 2 == 0 ? 9 : 300), 1 + below(9)});
+      bool is_same = true;
+      for (int64_t row = part.row; row < part.end_row(); ++row)
+        is_same &= std::memcmp(years[year].at(part.col, row), years[year - 1].at(part.col, row),
+                               part.cols) == 0;
+      const bool is_called_so = history.is_unchanged_in(year, part);
+      ASSERT_TRUE(is_same || !is_called_so) << "seed " << seed << ", " << to_string(part);
+      unchanged += is_same ? 1 : 0;
+      called_so += is_called_so ? 1 : 0;
+    }
+  }
+  EXPECT_GT(called_so, unchanged / 2);
+}
+
 TEST(BlockHistory, APaletteNamesNoClassThatOnlyOtherYearsHave) {
   const Reclass none;
   const Palette palette = SeriesBytes(series_codes, none).palette_for(std::array{0, 300});
