@@ -88,6 +88,9 @@ class DeclaredOptions(TypedDict, total=False):
     """Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1."""
     radius: int | str | None
     """How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km."""
+    gap: int | str | None
+    """Patches of a class that come within this distance count as one, in np, pd, lpi, mesh, eca,
+    division, split and the statistics of area: 10, 500m, 2km."""
     similarity: Mapping[tuple[int, int], float] | None
     """Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0."""
     max_classes: int | None
@@ -121,7 +124,7 @@ class DeclaredOptions(TypedDict, total=False):
     """Keeps only these classes in the tables."""
     geoparquet: bool | None
     """Gives each patch a point in the table's Parquet file: the centre of its first cell."""
-    labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
+    labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "group", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
     """A map in which each cell holds its patch's id, or else its area, its cells or a patch
     metric."""
     largest: int | None
@@ -188,6 +191,7 @@ OPTION_TYPES = {
     "count_boundary": "flag",
     "contrast": "weights",
     "radius": "distance",
+    "gap": "distance",
     "similarity": "weights",
     "max_classes": "integer",
     "edge_depth": "distance",

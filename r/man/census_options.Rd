@@ -36,6 +36,7 @@
   \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
   \item{\code{contrast}}{Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1.}
   \item{\code{radius}}{How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km.}
+  \item{\code{gap}}{Patches of a class that come within this distance count as one, in np, pd, lpi, mesh, eca, division, split and the statistics of area: 10, 500m, 2km.}
   \item{\code{similarity}}{Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.}
   \item{\code{max_classes}}{The number of possible classes, for rpr.}
   \item{\code{edge_depth}}{Also reports core areas, which lie this far inside patches: up to 100 steps from cell to cell, or a straight distance such as 100m. Naming a core metric implies 1.}

@@ -154,6 +154,16 @@ std::vector<Option> metric_options() {
              job.metric_options.radius_cells = distance_from(v).cells;
              job.metric_options.radius_m = distance_from(v).metres;
            }},
+      {.name = "gap",
+       .type = distance(),
+       .help =
+           "Patches of a class that come within this distance count as one, in np, pd, lpi, mesh, "
+           "eca, division, split and the statistics of area: 10, 500m, 2km.",
+       .store =
+           [](const Json& v, Job& job) {
+             job.metric_options.gap_cells = distance_from(v).cells;
+             job.metric_options.gap_m = distance_from(v).metres;
+           }},
       {.name = "similarity",
        .type = pair_weights(),
        .help = "Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.",
@@ -324,6 +334,7 @@ Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
   TRY(check_edit_options(job));
   TRY_ASSIGN(const auto named, select_metrics(job.metrics));
   TRY_ASSIGN(job.measures, choose_measures(job));
+  job.names_groups = job.measures.has(group_measure());
   job.names_mesh_cbc = std::ranges::any_of(named, &Metric::crosses_borders);
   const bool needs_cores =
       job.measures.needs.cores || std::ranges::any_of(named, &Metric::needs_cores);

@@ -19,6 +19,7 @@ class Chooser {
     if (has_its_option(kind, job_)) return &choice.include(measure, job_.connectivity);
     const std::string flag = flag_named(kind.option);
     if (is_named) return fail(Problem::bad_input, "The metric {} needs {}.", kind.name, flag);
+    if (kind.must_be_named) return nullptr;
     std::string warning = fmt::format("There is no {}, because it needs {}.", kind.name, flag);
     if (std::ranges::find(choice.warnings, warning) == choice.warnings.end()) {
       choice.warnings.push_back(std::move(warning));
@@ -80,6 +81,10 @@ Result<MeasureChoice> choose_measures(const Job& job) {
   Chooser chooser(job);
   for (const std::string& name : job.request.value("patch_metrics", std::vector<std::string>())) {
     if (name != whole_area_metric && name != "id") TRY(chooser.add_columns(name));
+  }
+  if (job.request.contains("gap")) {
+    chooser.choice.needs |= {.cells = true, .groups = true};
+    if (job.patches || job.request.contains("polygons")) TRY(chooser.add_columns("group"));
   }
   TRY_ASSIGN(const auto metrics, select_metrics(job.metrics));
   for (const Metric* metric : metrics) {

@@ -17,7 +17,7 @@ bool is_given(const Json& request, const std::string& name) {
 Result<std::set<std::string>> figures_in(const Json& request) {
   Json asked = Json::object();
   for (const char* name : {"metrics", "medians", "patch_metrics", "labels", "patches", "polygons",
-                           "links", "radius", "similarity", "contrast", "max_classes"}) {
+                           "links", "radius", "gap", "similarity", "contrast", "max_classes"}) {
     if (request.contains(name)) asked[name] = request[name];
   }
   TRY_ASSIGN(const Job job, job_from_json(asked));

@@ -34,18 +34,30 @@ Result<> check_filtered(const Job& job, const MapInfo& map) {
               job.measures.needs.outlines ? "outline" : "links");
 }
 
+Result<> check_unit(std::string_view flag, int64_t cells, double metres, const MapInfo& map) {
+  if (cells > 0 && map.cell.varies_by_row()) {
+    return fail(Problem::bad_input,
+                "The cells of {} differ in size; give {} in metres, such as 500m{}.",
+                map.is_cylindrical ? "this map on the ground" : "a longitude/latitude map", flag,
+                map.is_cylindrical ? ", or give --map-units" : "");
+  }
+  if (metres == 0 || map.cell.gives_metres()) return {};
+  return fail(Problem::bad_input, "This map's cells cannot be measured; give {} in cells.", flag);
+}
+
+Result<> check_gap(const Job& job, const MapInfo& map) {
+  if (job.crosses_borders()) {
+    return fail(Problem::bad_input,
+                "mesh_cbc follows patches across borders, but not across gaps; leave out mesh_cbc "
+                "or --gap.");
+  }
+  return check_unit("--gap", job.metric_options.gap_cells, job.metric_options.gap_m, map);
+}
+
 // The time for each cell grows with the square of the radius, and each rim's halo with the radius.
 Result<> check_radius(const Job& job, const MapInfo& map) {
   const MetricOptions& options = job.metric_options;
-  if (options.radius_cells > 0 && map.cell.varies_by_row()) {
-    return fail(Problem::bad_input,
-                "The cells of {} differ in size; give --radius in metres, such as 500m{}.",
-                map.is_cylindrical ? "this map on the ground" : "a longitude/latitude map",
-                map.is_cylindrical ? ", or give --map-units" : "");
-  }
-  if (options.radius_m > 0 && !map.cell.gives_metres()) {
-    return fail(Problem::bad_input, "This map's cells cannot be measured; give --radius in cells.");
-  }
+  TRY(check_unit("--radius", options.radius_cells, options.radius_m, map));
   const MeasureSet measures = job.measure_set(map);
   const MeasureContext& context = measures.context();
   const Rect& bounds = context.frame.bounds;
@@ -75,12 +87,13 @@ bool Job::has_ids() const {
   if (columns != request.end() && std::count(columns->begin(), columns->end(), "id") > 0)
     return true;
   return labels || measures.needs.outlines || request.contains("radius") ||
-         measures.names_nearest();
+         measures.names_nearest() || names_groups;
 }
 
 Job Job::for_scouting() const {
   Job job = *this;
   job.measures = measures.for_scouting();
+  job.measures.needs.groups = names_groups;
   job.metrics.clear();
   job.patches = false;
   job.edge_depth = 0;
@@ -92,7 +105,9 @@ Job Job::for_medians_of(std::span<const size_t> variables) const {
   job.patches = false;
   job.tile = tile;
   for (const size_t variable : variables) {
-    if (variable >= first_measure_variable) {
+    if (variable == first_measure_variable + group_measure()) {
+      job.measures.needs |= {.cells = true, .groups = true};
+    } else if (variable >= first_measure_variable) {
       auto& item = job.measures.include(variable - first_measure_variable, connectivity);
       item.summarized = item.for_median = true;
     } else if (variable >= patch_metric_count) {
@@ -110,9 +125,10 @@ std::vector<size_t> Job::median_variables() const {
        select_metrics(metrics, edge_depth > 0).value_or(std::vector<const Metric*>())) {
     if (!metric->median_of) continue;
     const bool follows_fragstats = metric_options.convention == Convention::fragstats;
-    const size_t number = metric->median_of == variable_of(disjunct_size)
-                              ? variable_of(in_convention(disjunct_size, follows_fragstats))
-                              : *metric->median_of;
+    size_t number = metric->median_of == variable_of(disjunct_size)
+                        ? variable_of(in_convention(disjunct_size, follows_fragstats))
+                        : *metric->median_of;
+    if (number == area && measures.needs.groups) number = first_measure_variable + group_measure();
     if (metric->measure && !measures.has(*metric->measure)) continue;
     if (std::ranges::find(numbers, number) == numbers.end()) numbers.push_back(number);
   }
@@ -137,6 +153,7 @@ Result<> check_job(const Job& job, const MapInfo& map) {
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "
                 "--min-cells instead of --min-area.");
   }
+  if (job.measures.needs.groups) TRY(check_gap(job, map));
   if (job.measures.needs.neighbours) TRY(check_radius(job, map));
   if (job.measures.needs.links || job.measures.needs.outlines) TRY(check_filtered(job, map));
   TRY(check_region_options(job, map));

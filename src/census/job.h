@@ -38,6 +38,7 @@ struct Job {
   bool map_units = false;
   MeasureChoice measures;  // For the table and for `metrics`. See choose_measures.
   bool names_mesh_cbc = false;
+  bool names_groups = false;  // If so, its scouts find those too, for whichever pass follows.
 
   // Each region is a landscape of its own. Polygons are too large to travel with the job.
   std::string region_field;   // Empty without polygons.

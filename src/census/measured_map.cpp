@@ -133,6 +133,7 @@ Result<> check_nothing_spoiled(const Job& job, const MapInfo& map) {
   TRY(check_named_metrics(job, map));
   if (!job.radii.empty()) TRY(check_unspoiled(of_lengths, "buffers with --radii", map));
   if (job.metric_options.radius_m > 0) TRY(check_unspoiled(of_lengths, "a radius in metres", map));
+  if (job.metric_options.gap_m > 0) TRY(check_unspoiled(of_lengths, "a gap in metres", map));
   if (job.measures.needs.links) TRY(check_unspoiled(of_lengths, "the distances of links", map));
   if (job.filter.min_area_ha > 0) TRY(check_unspoiled(of_areas, "--min-area", map));
   if (job.labels == LabelWith::area) TRY(check_unspoiled(of_areas, "a map of areas", map));

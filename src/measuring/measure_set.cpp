@@ -108,9 +108,9 @@ void MeasureSet::finish(const StateColumns& states, size_t index, const Finished
 }
 
 void MeasureSet::finish_whole(std::span<const CellRun> runs, const Rect& box, const Cells& cells,
-                              const Rect& tile, const Patch& sums, Nearest nearest,
+                              const Rect& tile, const Patch& sums, Nearest nearest, Place group,
                               MeasuredRows& rows) const {
-  PatchFacts facts{sums.first, sums.code, sums.area_cells, sums.size(), box};
+  PatchFacts facts{sums.first, sums.code, sums.area_cells, sums.size(), box, {}, group};
   const PatchPiece piece{runs, box, cells, facts, tile};
   const auto small = known_shapes_ ? SmallShape::of(piece) : std::nullopt;
   const auto [known, is_known] =

@@ -48,8 +48,10 @@ struct MeasuredRows {
   std::vector<PatchFacts> facts;      // A scout gives only these.
   std::vector<LinkRow> links;         // Between any patches, whether finished or not.
   std::vector<std::string> outlines;  // As WKB, of those of `patches` that pass the job's filter.
+  std::vector<Group> groups;          // Those that are closed.
 
   void clear() {
+    groups.clear();
     patches.clear();
     values.clear();
     facts.clear();
@@ -73,6 +75,7 @@ class MeasureSet {
   [[nodiscard]] const MeasureContext& context() const { return context_; }
   [[nodiscard]] const MeasureNeeds& needs() const { return choice_.needs; }
   [[nodiscard]] bool names_nearest() const { return choice_.names_nearest(); }
+  [[nodiscard]] bool names_groups() const { return choice_.has(group_measure()); }
   [[nodiscard]] bool reads_runs() const { return !measures_.empty() || needs().outlines; }
 
   [[nodiscard]] const PatchFilter& filter() const { return filter_; }
@@ -102,7 +105,8 @@ class MeasureSet {
 
   // Appends the row of a patch that is one piece. Requires: no measure needs its neighbours.
   void finish_whole(std::span<const CellRun> runs, const Rect& box, const Cells& cells,
-                    const Rect& tile, const Patch& sums, Nearest nearest, MeasuredRows& rows) const;
+                    const Rect& tile, const Patch& sums, Nearest nearest, Place group,
+                    MeasuredRows& rows) const;
 
   // Of a patch that is one piece, or of one that `verify` holds. Zeros if no measure needs it.
   [[nodiscard]] std::array<double, 2> centre_of(const PatchPiece& piece) const;

@@ -21,6 +21,7 @@ void write(Writer& out, const Summary& summary, const MeasureSet& measures) {
   write_fields(out, part.nearest);
   for (const HeldCorners& corners : part.corners) write(out, corners);
   write(out, part.halo);
+  if (measures.needs().groups) write(out, part.groups);
 }
 
 Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures) {
@@ -50,6 +51,7 @@ Summary read_summary(Reader& in, const Frame& frame, const MeasureSet& measures)
   part.corners.resize(measures.needs().outlines ? part.entries.size() : 0);
   for (HeldCorners& corners : part.corners) corners = read_held_corners(in, summary.rect);
   part.halo = read_halo(in, summary.rect, part.entries.size());
+  if (measures.needs().groups) part.groups = read_open_groups(in, summary);
   summary.measured = std::make_shared<const MeasuredPart>(std::move(part));
   return summary;
 }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "grid/summary.h"
+#include "measuring/groups.h"
 #include "measuring/halo.h"
 #include "measuring/held_corners.h"
 #include "measuring/measure_set.h"
@@ -23,6 +24,7 @@ struct MeasuredPart {
   std::vector<Nearest> nearest;      // The best so far for each entry, if a measure needs that.
   std::vector<HeldCorners> corners;  // For each entry, if the job wants outlines.
   Halo halo;
+  OpenGroups groups;
 
   // The number of the entry with this first cell, or no_patch.
   [[nodiscard]] uint32_t find(Place first) const {

@@ -60,23 +60,26 @@ std::map<Code, LabelledRuns> bands_of(const TilePieces& pieces,
 }  // namespace
 
 Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const {
-  if (needs_.whole_patches && tile.rim.size() != summary.open.size()) {
+  if (needs_.whole_patches && tile.rim.size() < summary.open.size()) {
     return patches_changed(summary.rect);
   }
   thread_local TilePieces pieces;
   pieces.list(tile.cells.palette, summary.rect, tile.scan);
+  MeasuredPart part;
+  TRY_ASSIGN(const std::vector<Place> groups, name_groups(tile, pieces, summary, part));
+  const auto group_of = [&](uint32_t piece) { return groups.empty() ? 0 : groups[piece]; };
   if (needs_.whole_patches) pieces.name_open_pieces(summary.open, tile.rim);
   if (measures_.reads_runs()) {
     measures_.is_scouting() ? pieces.sort_runs_of(summary.open) : pieces.sort_all_runs();
   }
-  MeasuredPart part;
   std::vector<Nearest> nearest(needs_.nearest ? pieces.size() : 0);
   if (needs_.nearest) part.halo = NeighbourSearch(measures_, nearest).search_tile(pieces);
 
   std::vector<HeldPiece> held;
   for (size_t i = 0; const Patch& open : summary.open) {
-    held.push_back({pieces.piece_at(open.first), &open, /*is_open=*/true,
-                    needs_.whole_patches ? &tile.rim[i++] : nullptr});
+    const uint32_t piece = pieces.piece_at(open.first);
+    held.push_back({piece, &open, /*is_open=*/true, needs_.whole_patches ? &tile.rim[i++] : nullptr,
+                    group_of(piece)});
   }
   std::array<uint32_t, 256> last_pieces{};  // Each class's patches come nearly in order.
   // A scout has no use for a patch that lies within one tile.
@@ -87,10 +90,10 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
     const Nearest own = needs_.nearest ? nearest[piece] : Nearest();
     if (needs_.neighbours || needs_.outlines ||
         (needs_.nearest && !is_out_of_reach(box, own.squared, summary.rect, job_))) {
-      held.push_back({piece, &patch});
+      held.push_back({.number = piece, .sums = &patch, .group = group_of(piece)});
     } else {
       measures_.finish_whole(pieces.runs_of(piece), box, tile.cells, summary.rect, patch, own,
-                             rows_);
+                             group_of(piece), rows_);
       if (rows_.patches.size() >= rows_in_cache && drain_) TRY(drain_());
     }
   }
@@ -105,12 +108,58 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   return settle(std::move(part), /*is_last=*/false, summary);
 }
 
+// Finds the tile's groups. If the job names them, it returns the name of each piece's.
+Result<std::vector<Place>> Measurer::name_groups(const LabeledTile& tile, const TilePieces& pieces,
+                                                 const Summary& summary, MeasuredPart& part) const {
+  std::vector<Place> names;
+  if (!needs_.groups) return names;
+  Grouped all = group_tile(pieces, summary.open, tile.closed, job_);
+  rows_.groups.insert(rows_.groups.end(), all.closed.begin(), all.closed.end());
+  part.groups = std::move(all.open);
+  if (!measures_.names_groups()) return names;
+  const auto told = tile.rim.subspan(summary.open.size());
+  if (told.size() != part.groups.groups.size()) return patches_changed(summary.rect);
+  for (const size_t i : all.of_member) {
+    names.push_back(i < told.size() ? told[i].first : all.closed[i - told.size()].first);
+  }
+  return names;
+}
+
+// A scout lists the groups in `joined` too, each kind after the patches of that kind, so that
+// hand_down carries their facts.
+void Measurer::join_groups(Halves halves, size_t closed_patches, Joined& joined,
+                           MeasuredPart& part) const {
+  static const OpenGroups none;
+  std::vector<const OpenGroups*> parts;
+  for (const Summary* half : halves)
+    parts.push_back(half->measured ? &half->measured->groups : &none);
+  Grouped all = merge_groups(parts, joined, job_);
+  rows_.groups.insert(rows_.groups.end(), all.closed.begin(), all.closed.end());
+  part.groups = std::move(all.open);
+  if (!measures_.is_scouting()) return;
+  const size_t patches = joined.summary.open.size();
+  const size_t groups = part.groups.groups.size();
+  joined.groups_of_first = parts.front()->groups.size();
+  joined.open_groups = groups;
+  const std::vector<uint32_t> of_piece = std::exchange(joined.patch_of_piece, {});
+  auto piece = of_piece.begin();
+  auto member = all.of_member.begin();
+  for (const OpenGroups* each : parts) {
+    for (size_t left = each->of_open_patch.size(); left > 0; --left, ++piece) {
+      joined.patch_of_piece.push_back(*piece + (*piece < patches ? 0 : groups));
+    }
+    for (size_t left = each->groups.size(); left > 0; --left, ++member) {
+      joined.patch_of_piece.push_back(patches + *member + (*member < groups ? 0 : closed_patches));
+    }
+  }
+}
+
 // Fills the part's entries, and returns the entry of each of the tile's pieces, or no_patch.
 std::vector<uint32_t> Measurer::hold(std::span<const HeldPiece> held, const TilePieces& pieces,
                                      const Cells& cells, MeasuredPart& part) const {
   std::vector<Placement> placements;
   placements.reserve(held.size());
-  for (const auto& [number, sums, is_open, whole] : held) {
+  for (const auto& [number, sums, is_open, whole, group] : held) {
     const bool is_past_the_edge =
         whole != nullptr && pieces.box_of(number, sums->first).col < whole->box.col;
     placements.push_back({pieces.patch_of(number), is_past_the_edge ? job_.frame.bounds.cols : 0});
@@ -118,11 +167,12 @@ std::vector<uint32_t> Measurer::hold(std::span<const HeldPiece> held, const Tile
   const std::vector<uint32_t> entry_of = make_entries(placements, part);
   std::vector<uint32_t> entry_of_piece(pieces.size(), no_patch);
   for (size_t i = 0; i < held.size(); ++i) {
-    const auto [number, sums, is_open, whole] = held[i];
+    const auto [number, sums, is_open, whole, group] = held[i];
     const uint32_t entry = entry_of_piece[number] = entry_of[i];
     const PatchFacts own{sums->first, sums->code, sums->area_cells, sums->size(),
                          pieces.box_of(number, sums->first)};
     PatchFacts& patch = part.entries[entry].facts = whole != nullptr ? *whole : own;
+    patch.group = group;
     if (!is_open) part.entries[entry].closed = *sums;
     if (!measures_.reads_runs()) continue;
     const PatchPiece piece{pieces.runs_of(number), own.box, cells, patch, pieces.tile()};
@@ -166,6 +216,7 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
     }
   }
   TRY(note_closed(closed, part));
+  if (needs_.groups) join_groups(halves, closed.size(), joined, part);
   const bool is_last = halves.size() == 1;
   if (needs_.compares_patches()) {
     const NeighbourSearch search(measures_, part.nearest);
@@ -293,7 +344,7 @@ Result<> Measurer::settle(MeasuredPart part, bool is_last, Summary& summary) con
   measures_.for_each([&](const Measure& measure, size_t column) {
     measure.keep(*part.states[column], unfinished, summary.rect);
   });
-  const bool is_empty = part.entries.empty() && part.halo.empty();
+  const bool is_empty = part.entries.empty() && part.halo.empty() && part.groups.groups.empty();
   summary.measured = is_empty ? nullptr : std::make_shared<const MeasuredPart>(std::move(part));
   return {};
 }
@@ -306,6 +357,8 @@ Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves hal
   for (const Patch& patch : closed) {
     facts.push_back(*std::ranges::lower_bound(rows.facts, patch.first, {}, &PatchFacts::first));
   }
+  for (const Group& group : rows.groups)
+    facts.push_back({.first = group.first, .box = {0, 0, 1, 1}});
   return facts;
 }
 

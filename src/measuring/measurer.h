@@ -23,7 +23,9 @@ struct LabeledTile {
   const Cells& cells;
   const Scan& scan;
   std::span<const Patch> closed;
-  std::span<const PatchFacts> rim;  // In a second pass: of the whole of each open patch.
+  // In a second pass: of the whole of each open patch, and then of each open group if the scouts
+  // have looked for those.
+  std::span<const PatchFacts> rim;
 };
 
 class TilePieces;
@@ -58,8 +60,12 @@ class Measurer {
     const Patch* sums = nullptr;
     bool is_open = false;
     const PatchFacts* whole = nullptr;  // If the tile was told of its patch.
+    Place group = 0;
   };
 
+  Result<std::vector<Place>> name_groups(const LabeledTile& tile, const TilePieces& pieces,
+                                         const Summary& summary, MeasuredPart& part) const;
+  void join_groups(Halves halves, size_t closed_patches, Joined& joined, MeasuredPart& part) const;
   std::vector<uint32_t> hold(std::span<const HeldPiece> held, const TilePieces& pieces,
                              const Cells& cells, MeasuredPart& part) const;
   [[nodiscard]] std::vector<Placement> place_entries(Halves halves, std::span<const Patch> closed,
@@ -78,7 +84,7 @@ class Measurer {
   std::function<Result<>()> drain_;
 };
 
-// The FactsOfClosed of a scouting pass.
+// The FactsOfClosed of a scouting pass. Those of groups follow those of patches.
 [[nodiscard]] Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves halves,
                                                           std::span<const Patch> closed,
                                                           Joined& joined);

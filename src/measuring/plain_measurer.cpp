@@ -69,7 +69,8 @@ class PlainLandscape {
   }
 
   // It looks at every cell near the patch's edge, of whatever class.
-  [[nodiscard]] std::vector<std::pair<Neighbour, LinkEnds>> neighbours_of(uint32_t number) const {
+  [[nodiscard]] std::vector<std::pair<Neighbour, LinkEnds>> neighbours_of(uint32_t number,
+                                                                          double radius) const {
     const Ruler& ruler = context_.ruler;
     std::map<uint32_t, std::pair<double, LinkEnds>> distances;
     const auto look_at = [&](Cell cell, const Rect& near) {
@@ -78,8 +79,7 @@ class PlainLandscape {
           const uint32_t other = patch_at(col, row);
           if (other == no_patch || other == number) continue;
           const auto known = distances.find(other);
-          const double most =
-              known == distances.end() ? context_.squared_radius : known->second.first;
+          const double most = known == distances.end() ? radius : known->second.first;
           const double squared = ruler.squared(cell.row, row, cols_between(cell.col, col), most);
           if (squared > most) continue;
           const std::pair link{squared, LinkEnds{place_of(cell.col, cell.row), place_of(col, row)}};
@@ -90,7 +90,7 @@ class PlainLandscape {
     };
     for (Cell cell : edge_of(number)) {
       cell.col = on_the_map(cell.col);
-      const Rect reach = ruler.reach({cell.col, cell.row, 1, 1}, context_.squared_radius);
+      const Rect reach = ruler.reach({cell.col, cell.row, 1, 1}, radius);
       const auto [first, last] =
           ruler.turns_near(bounds_.col - cell.col, bounds_.end_col() - cell.col);
       for (int64_t turns = first; turns <= last; ++turns) {
@@ -105,6 +105,28 @@ class PlainLandscape {
                               link.second);
     }
     return neighbours;
+  }
+
+  // It floods from each patch in turn through its neighbours. Requires: the patches are in order.
+  std::vector<Group> find_groups() {
+    std::vector<Group> groups;
+    std::set<Place> seen;
+    for (const PatchFacts& first : facts_) {
+      if (!seen.insert(first.first).second) continue;
+      Group& group = groups.emplace_back(Group{first.first, first.code});
+      for (std::vector<size_t> waiting{static_cast<size_t>(&first - facts_.data())};
+           !waiting.empty();) {
+        const size_t number = waiting.back();
+        waiting.pop_back();
+        facts_[number].group = group.first;
+        group.size += facts_[number].size;
+        for (const auto& [other, ends] : neighbours_of(number, context_.squared_gap)) {
+          if (other.patch.code != group.code || !seen.insert(other.patch.first).second) continue;
+          waiting.push_back(&other.patch - facts_.data());
+        }
+      }
+    }
+    return groups;
   }
 
   [[nodiscard]] std::string outline_of(uint32_t number) const {
@@ -205,12 +227,14 @@ MeasuredRows measure_plainly(const MeasureSet& measures, const std::vector<Code>
   PlainLandscape land(measures.context(), codes);
   for (const Patch& patch : patches) land.add_patch(patch);
   MeasuredRows rows;
+  if (measures.needs().groups) rows.groups = land.find_groups();
   for (uint32_t number = 0; number < patches.size(); ++number) {
     const PlainPatch patch = land.patch(number);
     land.set_centre(number, measures.centre_of(patch));
     std::vector<Neighbour> neighbours;
     if (measures.needs().neighbours) {
-      for (const auto& [other, ends] : land.neighbours_of(number)) {
+      for (const auto& [other, ends] :
+           land.neighbours_of(number, measures.context().squared_radius)) {
         neighbours.push_back(other);
         if (other.patch.first < patch.facts.first) continue;
         measures.list_link(patch.facts, other.patch, other.squared, ends, rows);

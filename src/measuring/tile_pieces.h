@@ -53,6 +53,12 @@ class TilePieces {
     return {runs_.data() + starts_[all.begin], runs_.data() + starts_[all.end]};
   }
 
+  [[nodiscard]] size_t count_runs(const Class& all) const {
+    size_t count = 0;
+    for (uint32_t piece = all.begin; piece < all.end; ++piece) count += pieces_[piece].runs;
+    return count;
+  }
+
   // Requires: the cell holds data.
   [[nodiscard]] uint32_t piece_at(Place cell) const {
     return piece_of_label_[scan_->run_label[scan_->run_at(cell, tile_)]];

@@ -53,11 +53,14 @@ template <class Fact>
     std::vector<Fact> closed;
   };
   std::vector<Merge> merges;
+  size_t rim_size = parts.front().open.size();  // That the last merge has left.
   const auto merge_again = [&](Halves halves) -> Result<Summary> {
     Findings findings;
     Joined joined = join_halves(halves, frame, findings);
     TRY_ASSIGN(auto closed, facts_of_closed(halves, findings.closed, joined));
-    merges.push_back({std::move(joined.patch_of_piece), halves[0]->open.size(), std::move(closed)});
+    merges.push_back({std::move(joined.patch_of_piece),
+                      halves[0]->open.size() + joined.groups_of_first, std::move(closed)});
+    rim_size = joined.summary.open.size() + joined.open_groups;
     return std::move(joined.summary);
   };
   // Replaces the top of the stack with the facts of the last merge's two halves.
@@ -88,8 +91,10 @@ template <class Fact>
     falling.back().clear();
     unmerge();
     falling.pop_back();
+  } else if (merges.empty() ? falling.back().size() < rim_size
+                            : falling.back().size() != rim_size) {
+    return patches_changed(whole.rect);
   }
-  if (falling.back().size() != whole.open.size()) return patches_changed(whole.rect);
 
   std::vector<std::vector<Fact>> of_parts(parts.size());
   for (size_t i = parts.size(); i-- > 0;) {

@@ -25,6 +25,11 @@ struct Joined {
   // For the first's open patches, and then the second's. The numbers run through the summary's open
   // patches, and on through those that this merge has closed.
   std::vector<uint32_t> patch_of_piece;
+
+  // Only a scout of groups sets these (measuring/measurer.h). They count the groups that it has
+  // listed among the first's pieces, and among the summary's open patches.
+  size_t groups_of_first = 0;
+  size_t open_groups = 0;
 };
 
 // The same, with what became of each piece.

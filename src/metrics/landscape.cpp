@@ -1,6 +1,13 @@
 #include "metrics/landscape.h"
 
+#include "metrics/measure.h"
+
 namespace patchcensus {
+
+const MeasureTotals* Subject::groups() const {
+  const auto found = measured.empty() ? measured.end() : measured.find(group_measure());
+  return found == measured.end() ? nullptr : &found->second;
+}
 
 Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, MetricOptions asked)
     : size_metrics(measured_with), options(std::move(asked)), medians(totals.medians) {

@@ -15,9 +15,14 @@ struct MetricOptions {
   int64_t radius_cells = 0;                            // At most one of these two is set.
   double radius_m = 0;
   Convention convention = Convention::fragstats;
+  int64_t gap_cells = 0;  // Likewise.
+  double gap_m = 0;
 
   [[nodiscard]] double radius_in_metres(const CellSize& cell) const {
     return radius_m + static_cast<double>(radius_cells) * cell.width_m;
+  }
+  [[nodiscard]] double gap_in_metres(const CellSize& cell) const {
+    return gap_m + static_cast<double>(gap_cells) * cell.width_m;
   }
 };
 
@@ -38,6 +43,13 @@ struct Subject {
   // Of a class alone.
   std::optional<Code> code;
   std::vector<double> neighbours;  // Ordered pairs of cells, with each class in turn and itself.
+
+  // With a gap, the metrics of count and area take each group as one patch. Null without one.
+  [[nodiscard]] const MeasureTotals* groups() const;
+  [[nodiscard]] uint64_t count() const { return groups() ? groups()->patches : totals.patches; }
+  [[nodiscard]] const Spread& areas() const {
+    return groups() ? groups()->spread : totals.spreads[area];
+  }
 };
 
 struct Landscape {

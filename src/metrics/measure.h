@@ -42,14 +42,27 @@ struct PatchFacts {
   Uint128 size = 0;  // As Patch::size counts it.
   Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
   std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
+  Place group = 0;                 // Likewise. The first cell of its Group.
 
   [[nodiscard]] bool is_sound() const {
     return std::abs(centre[0]) < beyond_any_map && std::abs(centre[1]) < beyond_any_map;
   }
   auto fields() {
     return std::tie(first, code, cells, size, box.col, box.row, box.cols, box.rows, centre[0],
-                    centre[1]);
+                    centre[1], group);
   }
+};
+
+// Patches of one class that are joined across gaps (measuring/groups.h).
+struct Group {
+  Place first = 0;
+  Code code = 0;
+  Uint128 size = 0;
+
+  [[nodiscard]] bool is_sound() const {
+    return code >= background_code && code <= max_code && size >> 96 == 0;
+  }
+  auto fields() { return std::tie(first, code, size); }
 };
 
 // The least rectangle that holds both.
@@ -125,6 +138,7 @@ struct MeasureContext {
   const MetricOptions& options;
   Ruler ruler{map, sizes.cell()};
   double squared_radius = ruler.squared_of(options.radius_in_metres(sizes.cell()));
+  double squared_gap = ruler.squared_of(options.gap_in_metres(sizes.cell()));
 
   // For what a worker says of a patch. Its columns may run on round the Earth.
   [[nodiscard]] bool could_be_a_corner(int64_t col, int64_t row) const {
@@ -235,6 +249,7 @@ struct MeasureNeeds {
 
   bool links = false;     // A list of the pairs of neighbours that pass the job's filter.
   bool outlines = false;  // The corners of the patches that pass the job's filter.
+  bool groups = false;    // The patches joined across the job's gap.
 
   [[nodiscard]] bool compares_patches() const { return nearest || neighbours; }
   void operator|=(const MeasureNeeds& other) {
@@ -247,6 +262,7 @@ struct MeasureNeeds {
     similar_classes |= other.similar_classes;
     links |= other.links;
     outlines |= other.outlines;
+    groups |= other.groups;
   }
 };
 
@@ -255,9 +271,10 @@ struct MeasureKind {
   std::vector<std::string> columns{name};
   std::string unit;  // From here on, all is about the first column.
   std::string title;
-  std::string definition;  // It can follow "The mean of".
-  std::string why_null;    // It can follow "because", if a patch can lack a value.
-  std::string option;      // One that it cannot do without, if any.
+  std::string definition;      // It can follow "The mean of".
+  std::string why_null;        // It can follow "because", if a patch can lack a value.
+  std::string option;          // One that it cannot do without, if any.
+  bool must_be_named = false;  // So "all" and "measures" pass it over without that option, unsaid.
   bool needs_metres = false;
   bool has_statistics = true;
   bool follows_shape = false;   // Whether on a flat map all patches of one shape have one value.
@@ -284,5 +301,8 @@ struct MeasureKind {
 
 // Its place in all_measures().
 [[nodiscard]] Result<size_t> find_measure(std::string_view name);
+
+// That of "group". Its MeasureTotals count the sizes of groups, and not the values of patches.
+[[nodiscard]] size_t group_measure();
 
 }  // namespace patchcensus

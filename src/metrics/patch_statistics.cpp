@@ -1,4 +1,5 @@
 // Each statistic of each patch metric: area_mn, shape_sd, frac_md and so on.
+#include "metrics/measure.h"
 #include "metrics/statistics.h"
 
 namespace patchcensus {
@@ -6,6 +7,18 @@ namespace {
 
 Sample sample_of(PatchMetric metric, const Subject& subject, const SizeMetrics& size_metrics) {
   const ClassTotals& totals = subject.totals;
+  if (const MeasureTotals* groups = metric == area ? subject.groups() : nullptr) {
+    const auto list = [groups] {
+      return ValueCounts(groups->counts.begin(), groups->counts.end());
+    };
+    return {groups->spread,
+            groups->patches,
+            groups->size,
+            size_metrics.unit_of(area),
+            list,
+            std::nullopt,
+            first_measure_variable + group_measure()};
+  }
   // A patch that covers the whole Earth has no perimeter, and so no fractal dimension.
   if (metric == frac && totals.spreads[perim].most == 0) return {};
   const auto list_values = [metric, &subject] {

@@ -19,7 +19,7 @@ double percentage(const Subject& subject, const Landscape& land) {
 }
 
 double patch_count(const Subject& subject, const Landscape& /*land*/) {
-  return static_cast<double>(subject.totals.patches);
+  return static_cast<double>(subject.count());
 }
 
 double patch_density(const Subject& subject, const Landscape& land) {
@@ -28,12 +28,12 @@ double patch_density(const Subject& subject, const Landscape& land) {
 
 double largest_share(const Subject& subject, const Landscape& land) {
   if (subject.totals.patches == 0) return undefined;
-  return 100 * static_cast<double>(subject.totals.spreads[area].most) / land.size();
+  return 100 * static_cast<double>(subject.areas().most) / land.size();
 }
 
 // The chance that two random points of the landscape lie in one of the subject's patches.
 double coherence(const Subject& subject, const Landscape& land) {
-  return to_double(subject.totals.spreads[area].squares) / (land.size() * land.size());
+  return to_double(subject.areas().squares) / (land.size() * land.size());
 }
 
 double mesh(const Subject& subject, const Landscape& land) {
@@ -47,8 +47,7 @@ double mesh_across_borders(const Subject& subject, const Landscape& land) {
 }
 
 double connected_area(const Subject& subject, const Landscape& land) {
-  return std::sqrt(to_double(subject.totals.spreads[area].squares)) *
-         land.size_metrics.unit_of(area);
+  return std::sqrt(to_double(subject.areas().squares)) * land.size_metrics.unit_of(area);
 }
 
 double division(const Subject& subject, const Landscape& land) {

@@ -148,6 +148,22 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
   }
 }
 
+void Tally::absorb_group(Code code, Uint128 size) {
+  const size_t measure = group_measure();
+  OfClass& tally = class_of(code);
+  if (tally.measured.size() <= measure) tally.measured.resize(measure + 1);
+  MeasureTotals& totals = tally.measured[measure];
+  const auto value = static_cast<Int128>(size);
+  ++totals.patches;
+  totals.size += size;
+  totals.spread.add(value, 1, size);
+  if (values_) {
+    values_->add(tally.targets, first_measure_variable + measure, {&value, 1}, 1);
+  } else if (for_size_medians_) {
+    ++totals.counts[value];
+  }
+}
+
 void Tally::count_patch_sizes(const PatchBatch& batch) {
   OfClass& tally = class_of(batch.code);
   expect_patches(tally, batch.size);

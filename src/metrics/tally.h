@@ -44,6 +44,8 @@ class Tally {
   // Counts one value of each patch for all_measures()[measure].
   void absorb(const PatchList& patches, size_t column, size_t measure, bool for_median);
 
+  void absorb_group(Code code, Uint128 size);
+
   [[nodiscard]] size_t class_count() const { return classes_.size(); }
 
   // The totals so far. The tally then starts afresh.

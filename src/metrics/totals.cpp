@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metrics/measure.h"
+
 namespace patchcensus {
 namespace {
 
@@ -39,8 +41,9 @@ bool lengths_balance(const Totals& totals) {
 bool measures_balance(const Totals& totals) {
   return std::ranges::all_of(totals.measured, [&](const auto& entry) {
     const auto closed = totals.classes.find(entry.first.first);
-    return closed != totals.classes.end() &&
-           closed->second.patches == entry.second.patches + entry.second.nulls;
+    if (closed == totals.classes.end()) return false;
+    if (entry.first.second == group_measure()) return closed->second.size() == entry.second.size;
+    return closed->second.patches == entry.second.patches + entry.second.nulls;
   });
 }
 

@@ -39,6 +39,7 @@ VALUES = {
     "count_boundary": (True, True, "TRUE"),
     "contrast": ("12:23=0.25", {(12, 23): 0.25}, 'c("12:23" = 0.25)'),
     "radius": ("300m", "300m", '"300m"'),
+    "gap": ("250m", "250m", '"250m"'),
     "similarity": ("12:23=0.5", {(12, 23): 0.5}, 'c("12:23" = 0.5)'),
     "max_classes": ("50", 50, "50"),
     "edge_depth": ("2", 2, "2"),
@@ -82,6 +83,9 @@ MEASURED = ("metrics medians count_boundary contrast radius similarity max_class
 KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
+    ("census", "window gap min_cells patches"),
+    ("change", "window gap"),
+    ("rank", "to_class regions region_field window gap"),
     ("census", "grid window"),
     ("census", "regions region_field invalid region_table"),
     ("census", "burn edits mask barriers barrier_width mmu mmu_fill"),

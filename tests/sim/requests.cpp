@@ -73,6 +73,7 @@ void draw_measures(Dice& dice, Json& body) {
     body["metrics"] = Json::array({"np", kind.name, "medians"});
   }
   body["radius"] = "40m";
+  if (body.dump().find(R"("group")") != std::string::npos) body["gap"] = "40m";
   body["similarity"] = {{"10:20", 0.5}};
   body["contrast"] = {{"10:20", 0.3}};
   body["convention"] = dice.one_of({"fragstats", "landscapemetrics"});

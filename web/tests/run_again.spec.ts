@@ -29,6 +29,7 @@ const REQUESTS: Record<string, object> = {
     map_units: true,
     contrast: { "0:1": 0.5 },
     radius: "300m",
+    gap: "250m",
     similarity: { "0:1": 0.5 },
     max_classes: 9,
     edge_depth: 2,

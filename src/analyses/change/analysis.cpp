@@ -32,12 +32,13 @@ constexpr Cost cost_of_fates{.per_cell = 200};
 std::vector<Option> options() {
   std::vector<Option> all;
   for (const char* name :
-       {"connectivity", "reclass",    "group",       "legend",         "burn",
-        "edits",        "mask",       "mmu",         "mmu_fill",       "window",
-        "bbox",         "metrics",    "medians",     "count_boundary", "contrast",
-        "radius",       "similarity", "max_classes", "edge_depth",     "convention",
-        "map_units",    "tile",       "regions",     "region_field",   "region",
-        "invalid",      "radii",      "grid",        "grid_origin",    "no_reuse"}) {
+       {"connectivity", "reclass",   "group",      "legend",         "burn",
+        "edits",        "mask",      "mmu",        "mmu_fill",       "window",
+        "bbox",         "metrics",   "medians",    "count_boundary", "contrast",
+        "radius",       "gap",       "similarity", "max_classes",    "edge_depth",
+        "convention",   "map_units", "tile",       "regions",        "region_field",
+        "region",       "invalid",   "radii",      "grid",           "grid_origin",
+        "no_reuse"}) {
     all.push_back(census_option(name));
   }
   all.push_back(fates);

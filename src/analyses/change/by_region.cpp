@@ -72,8 +72,8 @@ Json legend_of(const Inputs& inputs, const Transitions& all) {
 
 Result<> check_change_by_region(const Job& job) {
   for (const char* name :
-       {"metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes",
-        "edge_depth", "convention", "tile", fates_output}) {
+       {"metrics", "medians", "count_boundary", "contrast", "radius", "gap", "similarity",
+        "max_classes", "edge_depth", "convention", "tile", fates_output}) {
     if (!job.request.contains(name)) continue;
     return fail(Problem::bad_input,
                 "A change by region gives only transitions, so leave out {}; for each region's "

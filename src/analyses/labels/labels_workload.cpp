@@ -144,6 +144,7 @@ class PaintReducer final : public Reducer<PaintAnswer> {
     TRY_ASSIGN(const auto summary, summarizer.summarize_leaf(rect, facts[0]));
     if (rect == inputs_.frame().bounds) TRY(summarizer.finish(summary));
     std::vector<double> rim;
+    facts[0].resize(summary.open.size());  // The rest are groups.
     for (const PatchFacts& patch : facts[0]) rim.push_back(labels.label_of(patch.first));
     return paint(rect, std::move(rim),
                  [&](const Patch& patch) { return labels.label_of(patch.first); });

@@ -24,10 +24,10 @@ std::vector<Option> options() {
   std::vector<Option> all{to_class, census_option("regions")};
   all.back().help = "The candidates, which are polygons. They may be given as candidates too.";
   for (const char* name :
-       {"region_field", "region",     "invalid",   "connectivity",   "reclass",  "group",
-        "legend",       "burn",       "edits",     "mask",           "barriers", "barrier_width",
-        "window",       "bbox",       "metrics",   "count_boundary", "contrast", "max_classes",
-        "edge_depth",   "convention", "map_units", "tile",           "no_reuse"}) {
+       {"region_field", "region",     "invalid",    "connectivity",   "reclass",  "group",
+        "legend",       "burn",       "edits",      "mask",           "barriers", "barrier_width",
+        "window",       "bbox",       "metrics",    "count_boundary", "contrast", "gap",
+        "max_classes",  "edge_depth", "convention", "map_units",      "tile",     "no_reuse"}) {
     all.push_back(census_option(name));
   }
   return all;

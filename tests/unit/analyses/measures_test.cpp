@@ -66,6 +66,10 @@ Job random_measuring_job(const MapInfo& map, std::mt19937_64& dice) {
   if (dice() % 4 == 0) request["metrics"].push_back("medians");
   if (dice() % 3 == 0) request["metrics"].push_back("mesh_cbc");
   if (dice() % 8 == 0) request["min_cells"] = 3;
+  if (dice() % 3 == 0 || request["patch_metrics"][0] == "group") {
+    request["gap"] = fmt::format("{}m", (1 + dice() % 12) * cell_m / 2);
+    request["metrics"].insert(request["metrics"].end(), {"mesh", "lpi", "area_sd"});
+  }
   Job job = job_from_json(request).value();
   if (dice() % 2 == 0) job.window = random_job(map.shape, dice).window;
   return check_job(job, map) ? job : random_measuring_job(map, dice);
@@ -156,6 +160,7 @@ TEST(Measures, EachRegionMatchesThePlainTwins) {
     std::mt19937_64 dice(seed);
     const DrawnMap map = random_map(dice);
     Job job = random_measuring_job(map.info(), dice);
+    job.names_mesh_cbc &= !job.measures.needs.groups;  // The two are refused together.
     job.region_field = "name";
     const auto regions =
         seed % 3 == 0 ? random_discs(map.info(), dice) : random_polygons(map.info().shape, dice);
@@ -252,6 +257,42 @@ TEST(Measures, NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins) {
   }
 }
 
+// Cells are so sparse that most groups hang on one pair, which often lies across a seam or a pole.
+TEST(Measures, GroupsOfScatteredCellsMatchThePlainTwin) {
+  constexpr std::array widths_deg{0.0,   0.0,   0.1,   20.0,  170.0, 200.0,
+                                  341.3, 358.7, 360.0, 361.1, 400.0};
+  for (uint64_t seed = 0; seed < 1'100; ++seed) {
+    std::mt19937_64 dice(seed);
+    const auto up_to = [&](int64_t most) { return static_cast<int64_t>(dice() % most); };
+    const Rect all{0, 0, 80, 60};
+    std::vector<Code> codes(all.cell_count(), no_data);
+    const int64_t boxes = 4 << up_to(6);
+    for (int64_t left = boxes; left > 0; --left) {
+      const Rect box{up_to(all.cols), up_to(all.rows), 1 + up_to(3), 1 + up_to(2) * up_to(9)};
+      for (const Rect& cell : tiles_of(intersect(box, all), {1, 1})) {
+        codes[cell.row * all.cols + cell.col] = left % 4 == 0 ? 2 : 1;
+      }
+    }
+    DrawnMap map({all.cols, all.rows}, codes);
+    map.about.cell = {30, 10.0 * static_cast<double>(1 + up_to(5))};
+    if (const double width_deg = widths_deg[seed % 11]; width_deg > 0) {
+      const double height_deg = std::min(width_deg, 128.0) / static_cast<double>(1 << up_to(7));
+      const double top_deg = seed % 4 == 0 ? 90 : 90 - static_cast<double>(up_to(50));
+      const double way = seed % 3 == 0 ? 1 : -1;
+      map.about.lay_on(on_earth(way * top_deg, -way * height_deg / 60, width_deg / 80));
+    }
+    map.about.transform = {0, 1, 0, 0, 0, 1};
+    const Ruler ruler(map.info(), map.info().cell);
+    const double gap_m =
+        ruler.metres(ruler.squared(5, 5 + up_to(50), static_cast<double>(1 + up_to(50)))) /
+        std::sqrt(static_cast<double>(boxes) / 4);
+    const Json request{
+        {"tile", 2 + up_to(80)}, {"patches", true}, {"gap", fmt::format("{:.2f}m", gap_m)}};
+    const Inputs inputs = inputs_of(map, job_from_json(request).value());
+    ASSERT_EQ(tables_of(inputs, false), tables_of(inputs, true)) << "seed " << seed;
+  }
+}
+
 // A cell can be nearest to the middle of a far-off upright bar, which has other cells on all four
 // sides. The cells are fine enough here for a halo to drop most of its outermost ones.
 TEST(Measures, NearestNeighboursOnAFineGlobeMatchThePlainTwins) {
@@ -323,6 +364,7 @@ TEST(Measures, AMapIsPaintedWithAnyOfThemAsThePlainTwinsPaintIt) {
     const MeasureKind& kind = all_measures()[seed % all_measures().size()];
     if (!kind.is_one_number()) continue;
     request["labels"] = kind.name;
+    if (kind.name == "group") request.emplace("gap", "100m");
     request["metrics"] = {"np"};
     request["tile"] = 8 + dice() % 30;
     request.erase("patch_metrics");

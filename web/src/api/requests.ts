@@ -59,6 +59,8 @@ export interface CensusRequest {
   contrast?: Record<string, number>;
   /** How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km. */
   radius?: number | string;
+  /** Patches of a class that come within this distance count as one, in np, pd, lpi, mesh, eca, division, split and the statistics of area: 10, 500m, 2km. */
+  gap?: number | string;
   /** Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0. */
   similarity?: Record<string, number>;
   /** The number of possible classes, for rpr. */
@@ -90,7 +92,7 @@ export interface CensusRequest {
   /** Gives each patch a point in the table's Parquet file: the centre of its first cell. */
   geoparquet?: boolean;
   /** A map in which each cell holds its patch's id, or else its area, its cells or a patch metric. */
-  labels?: "id" | "area" | "cells" | "circle" | "contig" | "econ" | "enn" | "gyrate" | "prox" | "simi" | "connect" | "perim" | "para" | "shape" | "frac" | "core" | "ncore" | "cai" | true | false;
+  labels?: "id" | "area" | "cells" | "circle" | "contig" | "econ" | "enn" | "group" | "gyrate" | "prox" | "simi" | "connect" | "perim" | "para" | "shape" | "frac" | "core" | "ncore" | "cai" | true | false;
   /** Keeps only so many of the largest patches of each class, and of each region, in the tables. */
   largest?: number;
   /** Points. The patch table then has a row for each, with its name and the whole patch beneath it. */
@@ -131,6 +133,8 @@ export interface ChangeRequest {
   contrast?: Record<string, number>;
   /** How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km. */
   radius?: number | string;
+  /** Patches of a class that come within this distance count as one, in np, pd, lpi, mesh, eca, division, split and the statistics of area: 10, 500m, 2km. */
+  gap?: number | string;
   /** Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0. */
   similarity?: Record<string, number>;
   /** The number of possible classes, for rpr. */
@@ -341,6 +345,8 @@ export interface RankRequest {
   count_boundary?: boolean;
   /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
   contrast?: Record<string, number>;
+  /** Patches of a class that come within this distance count as one, in np, pd, lpi, mesh, eca, division, split and the statistics of area: 10, 500m, 2km. */
+  gap?: number | string;
   /** The number of possible classes, for rpr. */
   max_classes?: number;
   /** Also reports core areas, which lie this far inside patches: up to 100 steps from cell to cell, or a straight distance such as 100m. Naming a core metric implies 1. */
@@ -356,12 +362,12 @@ export interface RankRequest {
 }
 
 export const OPTIONS_OF: Record<keyof typeof CHOICES, string[]> = {
-  census: ["connectivity", "reclass", "group", "legend", "loss_year", "years", "burn", "edits", "mask", "barriers", "barrier_width", "mmu", "mmu_fill", "window", "bbox", "regions", "region_field", "region", "invalid", "region_table", "radii", "grid", "grid_origin", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse", "patches", "polygons", "links", "patch_metrics", "min_area", "min_cells", "patch_classes", "geoparquet", "labels", "largest", "at"],
-  change: ["connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin", "no_reuse", "fates"],
+  census: ["connectivity", "reclass", "group", "legend", "loss_year", "years", "burn", "edits", "mask", "barriers", "barrier_width", "mmu", "mmu_fill", "window", "bbox", "regions", "region_field", "region", "invalid", "region_table", "radii", "grid", "grid_origin", "metrics", "medians", "count_boundary", "contrast", "radius", "gap", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse", "patches", "polygons", "links", "patch_metrics", "min_area", "min_cells", "patch_classes", "geoparquet", "labels", "largest", "at"],
+  change: ["connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "metrics", "medians", "count_boundary", "contrast", "radius", "gap", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin", "no_reuse", "fates"],
   density: ["forest", "side", "measure", "density", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"],
   focal: ["metric", "of_class", "side", "radius", "stride", "focal", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "connectivity", "count_boundary", "contrast", "max_classes", "convention"],
   morphology: ["forest", "edge_width", "morphology", "connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "tile", "no_reuse"],
-  rank: ["to_class", "regions", "region_field", "region", "invalid", "connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "barriers", "barrier_width", "window", "bbox", "metrics", "count_boundary", "contrast", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse"],
+  rank: ["to_class", "regions", "region_field", "region", "invalid", "connectivity", "reclass", "group", "legend", "burn", "edits", "mask", "barriers", "barrier_width", "window", "bbox", "metrics", "count_boundary", "contrast", "gap", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse"],
 };
 
-export const CHOICES = {"census": {"connectivity": [4, 8], "invalid": ["refuse", "skip"], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "invalid": ["refuse", "skip"]}, "density": {"measure": ["fad", "fac"], "invalid": ["refuse", "skip"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}, "rank": {"invalid": ["refuse", "skip"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;
+export const CHOICES = {"census": {"connectivity": [4, 8], "invalid": ["refuse", "skip"], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "group", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "invalid": ["refuse", "skip"]}, "density": {"measure": ["fad", "fac"], "invalid": ["refuse", "skip"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}, "rank": {"invalid": ["refuse", "skip"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;

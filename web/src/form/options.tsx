@@ -53,6 +53,15 @@ export function PatchRules({ request, change, catalogue }: EditorProps & { catal
           onEnter={setDepth}
         />
       </label>
+      <label class="field">
+        Join patches across gaps of up to, as 10 (cells) or 500m
+        <Entry
+          size={7}
+          placeholder="none"
+          value={request.gap ?? ""}
+          onEnter={(text) => change({ gap: distanceIn(text) || undefined })}
+        />
+      </label>
       {needsRadius(request) && (
         <label class="field">
           Search radius, as 10 (cells) or 500m

@@ -6,7 +6,7 @@ import { sketchesIn } from "./what_if";
 
 const WITH_A_FIELD = new Set(
   `kind reclass group legend window bbox regions region_field grid connectivity count_boundary
-   edge_depth metrics patches labels`.split(/\s+/),
+   edge_depth gap metrics patches labels`.split(/\s+/),
 );
 
 export function OtherOptions({ request, change }: EditorProps) {

@@ -9,7 +9,8 @@ const names = (text: string) => text.split(/\s+/);
 const OF_FILES = names(`patches polygons links labels geoparquet patch_metrics patch_classes
   min_cells min_area largest at region_table`);
 /** A moving window has metrics of its own, and another use for a `radius`. */
-const OF_METRICS = names("metrics medians edge_depth radius similarity contrast max_classes tile");
+const OF_METRICS = names(`metrics medians edge_depth radius gap similarity contrast max_classes
+  tile`);
 const OF_REGIONS = names("regions region region_field invalid radii grid grid_origin");
 
 /** Options that the cluster refuses unless the job has one of these metrics, or sets of them. */
@@ -34,7 +35,7 @@ function isUnused(name: string, request: CensusRequest): boolean {
 const USES = {
   job: ["census", []],
   query: ["census", OF_FILES],
-  patch: ["census", [...OF_FILES, ...OF_REGIONS, "metrics", "medians", ...Object.keys(USERS)]],
+  patch: ["census", [...OF_FILES, ...OF_REGIONS, "metrics", "medians", "gap", ...Object.keys(USERS)]],
   change: ["change", OF_FILES],
   focal: ["focal", [...OF_FILES, ...OF_METRICS]],
   density: ["density", [...OF_FILES, ...OF_METRICS, "count_boundary", "convention"]],

@@ -54,6 +54,7 @@ export function requestWords({ kind, request, asRun, request_omits = [] }: Asked
     targets.length > leftOut && `${count(targets.length - leftOut, "class", "classes")} regrouped`,
     leftOut > 0 && `${count(leftOut, "class", "classes")} left out`,
     depth && `edge depth ${depth}`,
+    request.gap && `gap of ${request.gap}${typeof request.gap === "number" ? " cells" : ""}`,
     request.min_cells && `patches of ${count(request.min_cells, "cell")} or more`,
     request.count_boundary && "boundary as edge",
     request.map_units && "in map units",

@@ -33,6 +33,7 @@ const FIELDS: Record<string, string> = {
   radii: "Radii",
   metrics: "Metrics",
   radius: "Search radius",
+  gap: "Join patches across gaps",
   "invalid skip": "Skip invalid regions",
   "map-units": "Map units",
   "edge-depth": "Core areas",
