@@ -180,6 +180,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A measure is one file](measures.md) | States beside the summary, at no cost to other jobs. |
 | [Isolation](isolation.md) | Nearest neighbours at any distance, from the outermost cells alone. |
 | [Outlines and links](outlines.md) | Corners add up, so polygons need no stitching and no second pass. |
+| [Patches joined across gaps](gaps.md) | Each group hides its own cells, so a gap has no limit, even on the ellipsoid. |
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
 | [Edits, barriers and masks](edits.md) | Whole numbers make lines watertight, and placed shapes ride on the request. |
 | [The patch tree](patch-tree.md) | One stored tree for rankings, the patch at a point, whole areas and largest neighbours. |

@@ -1,7 +1,7 @@
 # Patches joined across gaps
 
 Planners ask how much habitat an animal can reach if it crosses up to some distance of open land. The only way was to take `--links` into a graph library.
-Links stop at a radius of 100 to 300 cells, because their time grows with its square: 60 ns a cell at a radius of about 50 cells, for the forest of the map below.
+Links stop at a radius of 100 to 300 cells, because their time grows with its square: 66 ns a cell at 500 m, for the forest of the map below.
 But groups need no list of pairs, only enough of them to connect.
 
 ## What is kept
@@ -47,6 +47,6 @@ It is laid once on Mercator's grid at 10 m, and once at 50° north in degrees, w
 
 The goal was 3 ns from 100 cells on. The groups of one habitat take 1.7 to 2.7, but with the census beneath them it is missed.
 With the table, which names the groups, the forest at 1 km takes 10.7.
-Asking for the reach of each band of 64 rows, and not of each row, removed an eighth of the profile on Mercator's grid.
+Asking for the reach of each band of 64 rows, and not of each row, removed a tenth of the profile on Mercator's grid.
 
 We expected the widest gap to be the cheapest, as in the prototype. It is not, because every run of a tile is then within reach of all four sides, and is looked at from each.
