@@ -35,7 +35,10 @@ function isUnused(name: string, request: CensusRequest): boolean {
 const USES = {
   job: ["census", []],
   query: ["census", OF_FILES],
-  patch: ["census", [...OF_FILES, ...OF_REGIONS, "metrics", "medians", "gap", ...Object.keys(USERS)]],
+  patch: [
+    "census",
+    [...OF_FILES, ...OF_REGIONS, "metrics", "medians", "gap", ...Object.keys(USERS)],
+  ],
   change: ["change", OF_FILES],
   focal: ["focal", [...OF_FILES, ...OF_METRICS]],
   density: ["density", [...OF_FILES, ...OF_METRICS, "count_boundary", "convention"]],
