@@ -379,7 +379,7 @@ Result<> Summarizer::settle(MeasuredRows& rows) {
     column += all_measures()[item.measure].columns.size();
   }
   if (!measures_.is_scouting()) {
-    for (const Group& group : rows.groups) tally_.absorb_group(group.code, group.size);
+    for (const PatchGroup& group : rows.groups) tally_.absorb_group(group.code, group.size);
   }
   TRY(keep(patches, rows.outlines));
   if (hooks_.links && !rows.links.empty()) {

@@ -98,7 +98,7 @@ class GroupRim {
 };
 
 // `open` comes with members in place of groups, and with all of its runs.
-Grouped close_groups(std::vector<Group> members, DisjointSets& sets, OpenGroups open,
+Grouped close_groups(std::vector<PatchGroup> members, DisjointSets& sets, OpenGroups open,
                      const Rect& rect, const MeasureContext& job) {
   for (uint32_t i = 0; i < members.size(); ++i) {
     const uint32_t root = sets.parents()[i] = sets.parent(sets.parent(i));
@@ -147,7 +147,7 @@ Grouped close_groups(std::vector<Group> members, DisjointSets& sets, OpenGroups 
 Grouped group_tile(const TilePieces& pieces, std::span<const Patch> open,
                    std::span<const Patch> closed, const MeasureContext& job) {
   OpenGroups all;
-  std::vector<Group> members(pieces.size());
+  std::vector<PatchGroup> members(pieces.size());
   std::vector<GroupRuns*> homes;
   for (const auto [code, begin, end] : pieces.classes()) {
     homes.push_back(&all.rims[code]);
@@ -176,7 +176,7 @@ Grouped group_tile(const TilePieces& pieces, std::span<const Patch> open,
 Grouped merge_groups(std::span<const OpenGroups* const> parts, const Joined& joined,
                      const MeasureContext& job) {
   OpenGroups all;
-  std::vector<Group> members;
+  std::vector<PatchGroup> members;
   DisjointSets sets;
   sets.reset(parts.front()->groups.size() + parts.back()->groups.size());
   NearRuns near(job, sets);

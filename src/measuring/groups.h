@@ -16,14 +16,14 @@ namespace patchcensus {
 
 struct OpenGroups {
   // By ascending first cell. No tiling changes this list, so facts can be handed down by it.
-  std::vector<Group> groups;
+  std::vector<PatchGroup> groups;
   std::vector<uint32_t> of_open_patch;  // For each of the summary's.
   std::map<Code, GroupRuns> rims;       // In row-major order. Each run's member is its group.
 };
 
 struct Grouped {
   OpenGroups open;
-  std::vector<Group> closed;
+  std::vector<PatchGroup> closed;
 
   // For each piece of a tile, or each open group of the halves in turn. The numbers run through the
   // open groups, and on through the closed ones.

@@ -48,7 +48,7 @@ struct MeasuredRows {
   std::vector<PatchFacts> facts;      // A scout gives only these.
   std::vector<LinkRow> links;         // Between any patches, whether finished or not.
   std::vector<std::string> outlines;  // As WKB, of those of `patches` that pass the job's filter.
-  std::vector<Group> groups;          // Those that are closed.
+  std::vector<PatchGroup> groups;     // Those that are closed.
 
   void clear() {
     groups.clear();

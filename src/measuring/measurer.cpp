@@ -357,7 +357,7 @@ Result<std::vector<PatchFacts>> scout_merge(const MeasureSet& scouts, Halves hal
   for (const Patch& patch : closed) {
     facts.push_back(*std::ranges::lower_bound(rows.facts, patch.first, {}, &PatchFacts::first));
   }
-  for (const Group& group : rows.groups)
+  for (const PatchGroup& group : rows.groups)
     facts.push_back({.first = group.first, .box = {0, 0, 1, 1}});
   return facts;
 }

@@ -108,12 +108,12 @@ class PlainLandscape {
   }
 
   // It floods from each patch in turn through its neighbours. Requires: the patches are in order.
-  std::vector<Group> find_groups() {
-    std::vector<Group> groups;
+  std::vector<PatchGroup> find_groups() {
+    std::vector<PatchGroup> groups;
     std::set<Place> seen;
     for (const PatchFacts& first : facts_) {
       if (!seen.insert(first.first).second) continue;
-      Group& group = groups.emplace_back(Group{first.first, first.code});
+      PatchGroup& group = groups.emplace_back(PatchGroup{first.first, first.code});
       for (std::vector<size_t> waiting{static_cast<size_t>(&first - facts_.data())};
            !waiting.empty();) {
         const size_t number = waiting.back();

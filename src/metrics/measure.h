@@ -42,7 +42,7 @@ struct PatchFacts {
   Uint128 size = 0;  // As Patch::size counts it.
   Rect box;          // If the patch crosses the antimeridian, this runs on past the eastern edge.
   std::array<double, 2> centre{};  // In columns and rows. Only in a second pass, if a measure asks.
-  Place group = 0;                 // Likewise. The first cell of its Group.
+  Place group = 0;                 // Likewise. The first cell of its PatchGroup.
 
   [[nodiscard]] bool is_sound() const {
     return std::abs(centre[0]) < beyond_any_map && std::abs(centre[1]) < beyond_any_map;
@@ -54,7 +54,7 @@ struct PatchFacts {
 };
 
 // Patches of one class that are joined across gaps (measuring/groups.h).
-struct Group {
+struct PatchGroup {
   Place first = 0;
   Code code = 0;
   Uint128 size = 0;
