@@ -190,8 +190,8 @@ The score was tuned on four of those maps, so this is no independent test.
 | Of those, ragged borders, of 49 | 12 | 10 |
 | Mosaics that were counted, of 350 | 157 | 20 |
 | Of those, with a fill that is no class, of 216 | 62 | 1 |
-| Sound crops that were asked about, of 1,050 | 131 | 149 |
-| Of those, without São Tomé, of 900 | 58 | 68 |
+| Sound crops that were asked about, of 1,050 | 131 | 148 |
+| Of those, without São Tomé, of 900 | 58 | 67 |
 
 That is 2.9% of the clips and 14% of the sound crops, so **both aims are missed**. Two drafts missed 15 of 696 and 17 of 700 on other seeds. Half of the misses are ragged borders, which look like a coast.
 A census of Ecuador's 20 million cells on one thread took 0.19 to 0.23 s of the processor before, and 0.19 to 0.22 s after, in five runs in turns on a busy machine.

@@ -205,7 +205,8 @@ def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp
     before = save(str(tmp_path / "before.tif"), cells)
     cells[:9, :9] = 48
     tile = save(str(tmp_path / "tile.tif"), cells[:20, :20])
-    expected = cli.census(save(str(tmp_path / "after.tif"), cells), *options)["landscape"]
+    answer = ["--fill", "none"] if "--group" in options else []
+    expected = cli.census(save(str(tmp_path / "after.tif"), cells), *options, *answer)["landscape"]
     cli("import", before, *options, "--to", tmp_path / "old")
     cluster.run("import", before, *options, "--name", "coded", "--overwrite")
 
@@ -213,7 +214,7 @@ def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp
     refused = cluster.run("import", tile, "--fill", "none", "--from", "coded", "--name", "coded", "--overwrite", check=False)
     assert refused.returncode == 2 and words in refused.stderr
 
-    cli("import", tile, *options, *(["--fill", "none"] if "--group" in options else []), "--to", tmp_path / "tile")
+    cli("import", tile, *options, *answer, "--to", tmp_path / "tile")
     cluster.run("import", tmp_path / "tile", "--from", "coded", "--name", "coded", "--overwrite", "--tile-nodata=erase")
     assert both_ways(cluster, "coded")["landscape"] == expected
 
