@@ -163,7 +163,11 @@ class LocalCluster:
         self.folder, self.workers, self.options = Path(folder), workers, options
 
     def __enter__(self):
-        patchcensus("cluster", "up", "--dir", self.folder, "--workers", self.workers, *self.options)
+        options = self.options
+        if not (self.folder / "cluster.json").exists() and "stored indexes" in patchcensus("--help"):
+            # Or answers would begin to come from tables in the middle of a run.
+            options = ("--set", "index_min_cells=0", "--set", "recheck_percent=0", *options)
+        patchcensus("cluster", "up", "--dir", self.folder, "--workers", self.workers, *options)
         self.servers, self.token = (self.description()[key] for key in ("servers", "token"))
         self.env = {
             **os.environ,

@@ -7,6 +7,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 
 #include "base/memory_meter.h"
 
@@ -32,7 +33,7 @@ class Recent {
     TRY_ASSIGN(Shared thing, open());
     lock.lock();
     if (Shared known = take_known(key)) return known;  // Another thread has opened it meanwhile.
-    kept_.push_front({key, thing, std::max<int64_t>(0, size.held_bytes)});
+    keep({key, thing, std::max<int64_t>(0, size.held_bytes)});
     evict(1);
     return thing;
   }
@@ -41,7 +42,7 @@ class Recent {
   void put(const std::string& key, Shared thing, int64_t bytes) {
     if (bytes > budget_bytes_) return;
     const std::lock_guard lock(mutex_);
-    kept_.push_front({key, std::move(thing), bytes});
+    keep({key, std::move(thing), bytes});
     evict(1);
   }
 
@@ -49,7 +50,7 @@ class Recent {
   [[nodiscard]] Shared take(const std::string& key) {
     const std::lock_guard lock(mutex_);
     Shared known = take_known(key);
-    if (known) kept_.pop_front();
+    if (known) drop(kept_.begin());
     return known;
   }
 
@@ -62,7 +63,7 @@ class Recent {
       const auto each = next++;
       if (!each->key.starts_with(prefix)) continue;
       each->idle_rounds = each->thing.use_count() > 1 ? 0 : each->idle_rounds + 1;
-      if (each->idle_rounds > rounds) idle.splice(idle.end(), kept_, each);
+      if (each->idle_rounds > rounds) idle.splice(idle.end(), drop(each));
     }
   }
 
@@ -74,19 +75,33 @@ class Recent {
     int idle_rounds = 0;
   };
 
+  using Place = typename std::list<Kept>::iterator;
+
+  void keep(Kept thing) {
+    if (take_known(thing.key)) drop(kept_.begin());
+    bytes_ += thing.bytes;
+    kept_.push_front(std::move(thing));
+    places_[kept_.front().key] = kept_.begin();
+  }
+
+  std::list<Kept> drop(Place place) {
+    bytes_ -= place->bytes;
+    places_.erase(place->key);
+    std::list<Kept> dropped;
+    dropped.splice(dropped.end(), kept_, place);
+    return dropped;
+  }
+
   void evict(size_t least_kept) {
-    int64_t bytes = 0;
-    for (const Kept& each : kept_) bytes += each.bytes;
-    while (kept_.size() > least_kept && (kept_.size() > most_ || bytes > budget_bytes_)) {
-      bytes -= kept_.back().bytes;
-      kept_.pop_back();
-    }
+    while (kept_.size() > least_kept && (kept_.size() > most_ || bytes_ > budget_bytes_))
+      drop(std::prev(kept_.end()));
   }
 
   // Null if it is not kept. Asking counts as using it.
   Shared take_known(const std::string& key) {
-    const auto known = std::ranges::find(kept_, key, &Kept::key);
-    if (known == kept_.end()) return nullptr;
+    const auto place = places_.find(key);
+    if (place == places_.end()) return nullptr;
+    const Place known = place->second;
     kept_.splice(kept_.begin(), kept_, known);
     known->idle_rounds = 0;
     return known->thing;
@@ -96,6 +111,8 @@ class Recent {
   int64_t budget_bytes_;
   std::mutex mutex_;
   std::list<Kept> kept_;  // The latest first.
+  std::unordered_map<std::string_view, Place> places_;
+  int64_t bytes_ = 0;
 };
 
 }  // namespace patchcensus

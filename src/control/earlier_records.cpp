@@ -36,15 +36,18 @@ bool awaits_correction(const MapRecord& map) {
 }
 
 void EarlierRecords::on_poll() {
-  if (is_busy_) return;
+  const auto names = context_.live().names();
+  if (is_busy_ || all_current_in_.lock() == names) return;
+  all_current_in_ = names;
   // The oldest first, as the caches are filled with the maps whose records are the newest.
   const auto rank = [](const Stored<MapRecord>& map) {
     return std::pair(!awaits_correction(map.record), map.revision);
   };
   const Stored<MapRecord>* next = nullptr;
   for (const auto& [name, map] : context_.live().maps) {
-    if ((map.record.has_judged_codes && !may_be_outdated(map.record)) || !is_due(map.record.folder))
-      continue;
+    if (map.record.has_judged_codes && !may_be_outdated(map.record)) continue;
+    all_current_in_.reset();
+    if (!is_due(map.record.folder)) continue;
     if (next == nullptr || rank(map) < rank(*next)) next = &map;
   }
   if (next != nullptr) correct(*next);

@@ -31,7 +31,8 @@ class EarlierRecords {
   Context& context_;
   Gate gate_{context_.loop, offload_threads};
   bool is_busy_ = false;
-  std::map<std::string, Instant> next_tries_;  // After a failure, by a map's folder.
+  std::weak_ptr<const LiveRecords> all_current_in_;  // The names, if none of them needed it.
+  std::map<std::string, Instant> next_tries_;        // After a failure, by a map's folder.
 };
 
 }  // namespace patchcensus

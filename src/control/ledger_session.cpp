@@ -113,8 +113,11 @@ void LedgerSession::poll() {
   for (auto& reply : std::exchange(on_next_poll_, {})) on_this_poll_.push_back(std::move(reply));
   Transaction transaction{.reads = {mirror_.next_poll()}};
   // What this node has missed may be too much for one answer, and only a full read comes in pages.
-  if (poll_left_ - *unanswered_since_ > read_all_after)
+  if (poll_left_ - *unanswered_since_ > read_all_after) {
     transaction.reads.front().written_after = absent;
+  } else if (auto reads = mirror_.short_poll(); !reads.empty()) {
+    transaction.reads = std::move(reads);
+  }
   if (auto heartbeat = hooks_.heartbeat()) transaction.puts.push_back(std::move(*heartbeat));
   offload_for(
       loop_,

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "control/surroundings.h"
-#include "ledger/key_value.h"
+#include "ledger/mirror.h"
 
 namespace patchcensus {
 
@@ -21,8 +21,10 @@ class LedgerWhileFit final : public KeyValue {
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override {
     std::string reason = refusal_();
     const bool needs_store = transaction.writes() && !transaction.only_withdraws;
-    if (reason.empty() || (!needs_store && is_away_())) return ledger_.transact(transaction);
-    return fail(Error{Problem::unavailable, std::move(reason)});
+    if (!reason.empty() && (needs_store || !is_away_()))
+      return fail(Error{Problem::unavailable, std::move(reason)});
+    const auto noted = with_note_of_names(transaction);  // Every write of a node passes here.
+    return ledger_.transact(noted ? *noted : transaction);
   }
 
  private:

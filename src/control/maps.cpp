@@ -14,7 +14,7 @@ namespace patchcensus {
 namespace {
 
 constexpr size_t max_maps = 10'000;
-constexpr size_t max_maps_per_user = 2'500;
+constexpr size_t max_maps_per_user = 5'000;
 constexpr size_t max_legend_bytes = 16 << 10;
 constexpr int64_t max_uploads_per_user = 64;
 constexpr int64_t max_brief_uploads_per_user = 1'000;

@@ -40,8 +40,8 @@ struct ControlSettings {
   Duration query_wait_for_workers{};
   uint64_t max_upload_bytes = uint64_t{256} << 30;
   uint64_t max_upload_bytes_per_user = uint64_t{64} << 30;
-  uint64_t max_map_bytes_per_user = uint64_t{1} << 40;
-  uint64_t max_trash_bytes_per_user = uint64_t{1} << 40;
+  uint64_t max_map_bytes_per_user = uint64_t{4} << 40;
+  uint64_t max_trash_bytes_per_user = uint64_t{4} << 40;
   uint64_t max_result_bytes_per_user = uint64_t{1} << 40;
   uint32_t max_ledger_percent_per_user = 25;  // See ledger_quota.h.
   uint32_t min_workers = 1;                   // With fewer, jobs wait.

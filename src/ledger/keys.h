@@ -23,7 +23,8 @@ inline const std::string heartbeats = "live/beats/";  // + control node's name: 
 inline const std::string removed = "live/removed/";   // + slot: a key that is gone. See mirror.h.
 inline const std::string clock = "live/clock";        // A ClockRecord. The ledger's first write.
 inline const std::string purges = "live/purges";      // A PurgesRecord, once a result was purged.
-inline const std::string marked = "live/marked";      // A MarkedRecord.
+inline const std::string named = "live/named";    // Nothing. See with_note_of_names in mirror.h.
+inline const std::string marked = "live/marked";  // A MarkedRecord.
 
 inline const std::string ended = "ended/";      // + job id: a JobRecord.
 inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRecord.

@@ -78,7 +78,7 @@ class Placer {
                              const Reserve& reserve);
 
   Store& store_;
-  Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
+  Recent<MapFacts> maps_{10'000, 64 << 20};     // As many as a cluster may have.
   Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
   Recent<std::string> texts_{256, 128 << 20};   // Of sets.
   Recent<RegionLayer> whole_paged_sets_{16, 128 << 20};

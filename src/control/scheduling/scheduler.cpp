@@ -44,7 +44,7 @@ constexpr Duration keep_queue_order_for = 250ms;
 // An older map is loaded into the caches once a job uses it.
 constexpr size_t most_maps_expected = 128;
 
-LiveMaps live_maps(const LiveRecords& live) {
+LiveMaps maps_with_names(const LiveRecords& live) {
   std::set<uint64_t> folders;
   std::vector<const Stored<MapRecord>*> maps;
   for (const auto& [name, map] : live.maps) {
@@ -52,11 +52,6 @@ LiveMaps live_maps(const LiveRecords& live) {
     folders.insert(checksum(map.record.folder));
     for (const ListedIndex& index : map.record.indexing.listed)
       folders.insert(checksum(index.folder));
-  }
-  for (const auto& [id, job] : live.pending) {
-    for (const BoundMap& map : job.record.maps) folders.insert(checksum(map.folder));
-    for (const BoundMap& map : job.record.further_inputs) folders.insert(checksum(map.folder));
-    if (job.record.kind == JobKind::import) folders.insert(checksum(maps_area + id + "/"));
   }
   const size_t count = std::min(maps.size(), most_maps_expected);
   std::ranges::partial_sort(maps, maps.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
@@ -67,6 +62,18 @@ LiveMaps live_maps(const LiveRecords& live) {
     found.newest.push_back({map.folder, {0, 0, map.shape.cols, map.shape.rows}});
   }
   return found;
+}
+
+LiveMaps with_maps_of_jobs(LiveMaps maps, const Table<JobRecord>& pending) {
+  std::set<uint64_t> folders;
+  for (const auto& [id, job] : pending) {
+    for (const BoundMap& map : job.record.maps) folders.insert(checksum(map.folder));
+    for (const BoundMap& map : job.record.further_inputs) folders.insert(checksum(map.folder));
+    if (job.record.kind == JobKind::import) folders.insert(checksum(maps_area + id + "/"));
+  }
+  const std::vector<uint64_t> named = std::exchange(maps.folders, {});
+  std::ranges::set_union(named, folders, std::back_inserter(maps.folders));
+  return maps;
 }
 
 }  // namespace
@@ -232,7 +239,12 @@ std::optional<Put> Scheduler::heartbeat() {
 void Scheduler::tell_runner_of_maps() {
   const Revision known = context_.ledger.is_lost() ? absent : context_.ledger.revision();
   if (std::exchange(maps_told_at_, known) == known) return;
-  context_.runner.expect_jobs_on(known == absent ? LiveMaps() : live_maps(context_.live()));
+  if (known == absent) return context_.runner.expect_jobs_on({});
+  if (const auto names = context_.live().names(); names_.lock() != names) {
+    names_ = names;
+    named_maps_ = maps_with_names(*names);
+  }
+  context_.runner.expect_jobs_on(with_maps_of_jobs(named_maps_, context_.live().pending));
 }
 
 void Scheduler::on_poll() {

@@ -104,6 +104,8 @@ class Scheduler {
   mutable std::map<std::pair<std::string, JobKind>, QueueOrder> queue_orders_;  // By driver.
   mutable Instant queue_orders_expire_;
   bool has_polled_ = false;
+  std::weak_ptr<const LiveRecords> names_;
+  LiveMaps named_maps_;              // Of those.
   Revision maps_told_at_ = absent;   // To the runner.
   std::set<std::string> inherited_;  // From this node's last life, and not yet begun again.
   std::deque<std::weak_ptr<Attempt>> unannounced_;  // They start after a heartbeat has named them.

@@ -193,6 +193,7 @@ TEST_F(AdmissionTest, AnAcceptedImportMayBringItsOwnersMapsToTwiceTheCeilingAndN
 }
 
 TEST_F(AdmissionTest, SyntheticImportsTakeTheirRoomBeforeTheyRun) {
+  settings.max_map_bytes_per_user = uint64_t{1} << 40;
   Node& node = add_node();
   const auto synth = [&](const char* name, int side) {
     return submit(node, {admin, "", true, {{"name", name}, {"synth", {{"size", {side, side}}}}}});

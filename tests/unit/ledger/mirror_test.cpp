@@ -95,6 +95,44 @@ TEST_F(MirrorTest, ARecordThatCannotBeReadIsSetAsideByName) {
   EXPECT_TRUE(mirror.records().undecodable.contains(keys::maps + "a"));
 }
 
+TEST_F(MirrorTest, WithManyMapsMostPollsLeaveThemOutAndStillMissNoChange) {
+  std::map<std::string, std::string> truth;
+  Transaction many;
+  for (int i = 0; i < 400; ++i) {
+    many.puts.push_back(putting(std::to_string(i)).puts.front());
+    truth[std::to_string(i)] = "ann";
+  }
+  commit(with_note_of_names(many).value());
+  std::mt19937 dice(3);
+  std::set<std::string> uploads;
+  int short_polls = 0;
+  int whole_polls = 0;
+  for (int step = 0; step < 300; ++step) {
+    const std::string name = std::to_string(dice() % 500);
+    Transaction change;
+    if (const auto what = dice() % 20; what == 0) {
+      change = putting(name, truth[name] = std::to_string(step));
+    } else if (what == 1) {
+      change = removing(name);
+      truth.erase(name);
+    } else if (what < 10 && !uploads.empty()) {
+      remove_live(change, keys::uploads + uploads.extract(uploads.begin()).value());
+    } else {
+      change.puts = {{keys::uploads + *uploads.insert(name).first, encode_record(UploadRecord())}};
+    }
+    const Answer written = commit(with_note_of_names(change).value_or(change));
+    if (dice() % 2 == 0) mirror.take_own_write(change, written);
+    for (bool is_current = false; !is_current;) {
+      const std::vector<Read> reads = mirror.short_poll();
+      ++(reads.empty() ? whole_polls : short_polls);
+      is_current = mirror.take_poll(reads.empty() ? ask() : commit({.reads = reads}));
+    }
+    ASSERT_EQ(owners(), truth) << step;
+    ASSERT_EQ(mirror.records().uploads.size(), uploads.size()) << step;
+  }
+  EXPECT_GT(short_polls, 3 * whole_polls);
+}
+
 TEST_F(MirrorTest, AnyMixOfWritersAndSlowPollsEndsEqualToTheLedger) {
   std::mt19937 dice(7);
   std::map<std::string, std::string> truth;
