@@ -1,11 +1,13 @@
 #include "analyses/index_builders.h"
 
 #include "analyses/history/history_builder.h"
+#include "analyses/tables/tables_workload.h"
 
 namespace patchcensus {
 
 std::span<const IndexBuilder> index_builders() {
-  static const std::vector<IndexBuilder> all{{history_kind, open_history_builder}};
+  static const std::vector<IndexBuilder> all{{tables_kind, tables::open_builder},
+                                             {history_kind, open_history_builder}};
   return all;
 }
 

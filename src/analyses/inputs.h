@@ -55,6 +55,7 @@ struct Inputs {
   Sinks sinks;
   uint32_t grain_side = 0;          // As in PlanSettings.
   bool is_local = false;            // If so, answers are never sent anywhere.
+  bool is_root = false;             // If so, it is opened for the whole job, and concludes it.
   bool is_query = false;            // If so, there is no store, and all travels with the tasks.
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
   std::string landmarks;            // Of a whole query (census/landmarks.h), if it has any.

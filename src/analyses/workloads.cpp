@@ -135,6 +135,8 @@ Result<std::shared_ptr<const Workload>> Workloads::open_from_maps(const Order& o
   if (is_leaf) fetch_ahead(*this, order, places_of(inputs, scope->rect));
   if (has_layers_in_each_task(order)) return open_layers(order, std::move(inputs), {}, plan, scope);
   inputs.grain_side = plan.grain_side;
+  inputs.is_root =
+      scope == nullptr || (inputs.is_query && !is_leaf && scope->rect == inputs.map->info().rect());
   inputs.outputs =
       destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);

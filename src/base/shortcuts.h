@@ -21,6 +21,10 @@ enum class Shortcut : uint8_t {
   bands_of_chips,
   trimmed_strip,
 
+  // Stored tables.
+  table_of_whole_map,
+  table_of_region,
+
   // The whole sizes of a region's patches.
   rim_round_small_regions,
   inner_side_of_border,

@@ -139,7 +139,9 @@ void Lead::start(std::shared_ptr<const TaskScope> scope) {
     scope_ = scope ? std::move(scope) : std::make_shared<const TaskScope>(TaskScope{branch_->rect});
   persist(/*answer_bytes=*/0,
           [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
-           scope = scope_]() -> Result<Layout> {
+           scope = scope_, node = std::string(name_in(runtime_.address))]() -> Result<Layout> {
+            std::optional<Tracing> tracing;  // Stored tables are read in this step.
+            if (order.form != OrderForm::job) tracing.emplace(node, order.traceparent);
             Layout layout;
             const auto step = [&]() -> Result<Product> {
               TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
@@ -148,6 +150,7 @@ void Lead::start(std::shared_ptr<const TaskScope> scope) {
             };
             TRY_ASSIGN(Product cost, metered(step));
             layout.effort = std::move(cost.effort);
+            if (tracing) layout.effort.trace = std::move(tracing->trace);
             return layout;
           },
           [this](Layout layout) { publish_parts(std::move(layout)); });

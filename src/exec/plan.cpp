@@ -305,6 +305,8 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
     if (leaves_of(*largest) <= enough) break;
     split(parts, largest - parts.begin());
   }
+  if (branch.is_leaf() && work_area_.has_work_in)
+    parts[0].is_idle = !work_area_.has_work_in(branch.rect);
   for (Part& part : parts) {
     give_home(part);
     if (is_even()) part.cost = cost_in(part.branch.rect);

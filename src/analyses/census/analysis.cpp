@@ -4,6 +4,7 @@
 #include "analyses/census/census_workload.h"
 #include "analyses/labels/labels_workload.h"
 #include "analyses/regions/across_borders.h"
+#include "analyses/tables/look_up.h"
 #include "analyses/whole/chosen_rows.h"
 #include "analyses/whole/whole_patches.h"
 #include "census/edit_options.h"
@@ -47,7 +48,11 @@ Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
   }
   if (inputs.job.labels) return labels_pass(std::move(inputs), carried);
   TRY_ASSIGN(auto medians, MedianPass::open(inputs, carried));
-  if (inputs.regions) return regions_pass(std::move(inputs), std::move(medians));
+  if (inputs.regions) {
+    tables::AnsweredRegions stored = tables::look_up_regions(inputs);
+    return regions_pass(std::move(inputs), std::move(medians), {}, std::move(stored));
+  }
+  if (PassPointer answered = tables::look_up_whole_map(inputs)) return answered;
   return std::make_shared<CensusPass>(std::move(inputs), std::move(medians));
 }
 

@@ -167,16 +167,18 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
     if (outcome.next_pass) return outcome;
     all.totals = std::move(held.landscapes.front().totals);
   }
-  const Job& job = medians_ ? medians_->asked().job : inputs_.job;
-  TRY_ASSIGN(const auto absent, inputs_.absent_classes());
-  if (inputs_.sinks.numbers) {
-    auto [numbers, rest] = report_in_halves(all.totals, job, inputs_.map->info(), absent);
-    inputs_.sinks.numbers(std::move(numbers));
-    outcome.document = std::move(rest);
-  } else {
-    outcome.document = report(all.totals, job, inputs_.map->info(), absent);
-  }
+  TRY_ASSIGN(
+      outcome.document,
+      document_of_census(inputs_, medians_ ? medians_->asked().job : inputs_.job, all.totals));
   return outcome;
+}
+
+Result<Json> document_of_census(const Inputs& inputs, const Job& job, const Totals& totals) {
+  TRY_ASSIGN(const auto absent, inputs.absent_classes());
+  if (!inputs.sinks.numbers) return report(totals, job, inputs.map->info(), absent);
+  auto [numbers, rest] = report_in_halves(totals, job, inputs.map->info(), absent);
+  inputs.sinks.numbers(std::move(numbers));
+  return std::move(rest);
 }
 
 // Noise has too many patches to get a fold. A city has a quarter as many. A year of a history has

@@ -70,6 +70,10 @@ class CensusPass : public Pass<CensusAnswer> {
   std::optional<MedianPass> medians_;
 };
 
+// The result of a census without regions, less what goes to `inputs.sinks.numbers`.
+[[nodiscard]] Result<Json> document_of_census(const Inputs& inputs, const Job& job,
+                                              const Totals& totals);
+
 // Whether `rect` is a whole pack that should have a fold which this job can use.
 [[nodiscard]] bool is_folded_pack(const Inputs& inputs, const Rect& rect);
 

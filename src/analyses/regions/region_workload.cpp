@@ -135,18 +135,22 @@ class RegionReducer final : public Reducer<RegionAnswer> {
 
 class RegionCensus final : public Pass<RegionAnswer> {
  public:
-  RegionCensus(Inputs inputs, std::optional<MedianPass> medians, WholeSums sums)
+  RegionCensus(Inputs inputs, std::optional<MedianPass> medians, WholeSums sums,
+               tables::AnsweredRegions stored)
       : inputs_(medians ? medians->needed() : std::move(inputs)),
+        all_regions_(stored.rest ? std::exchange(inputs_.regions, stored.rest) : inputs_.regions),
         set_(*inputs_.regions),
         medians_(std::move(medians)),
-        sums_(std::move(sums)) {}
+        sums_(std::move(sums)),
+        from_tables_(std::move(stored.answered)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    if (is_answered()) return tables::idle_work_area(bounds());
     WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
     work_area.weight =
         inputs_.job.uses_index() ? regions_over_fold : regions_without_index_over_fold;
     if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
-    if (inputs_.is_query) narrow_to_polygons(set_, work_area);
+    if (inputs_.is_query || !from_tables_.empty()) narrow_to_polygons(set_, work_area);
     return work_area;
   }
 
@@ -169,13 +173,17 @@ class RegionCensus final : public Pass<RegionAnswer> {
   [[nodiscard]] std::function<Result<>()> step_beside_the_parts() const override {
     if (inputs_.job.grid || is_scouting() || is_repeated()) return nullptr;
     return [this]() -> Result<> {
-      TRY_ASSIGN(document_, document_without_regions(inputs_));
+      TRY_ASSIGN(document_, document_without_regions(with_all_regions(inputs_)));
       return store_outlines(inputs_);
     };
   }
 
   // A fold serves only a region that covers its pack. The boxes are a cheap guess at that.
   [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override {
+    if (is_answered()) {
+      const Shape map = inputs_.map->info().shape;
+      return {.bounds = bounds(), .grain = map, .leaf_cells = bounds().cell_count()};
+    }
     std::vector<Rect> large_boxes;
     for (const PlacedPolygon& each : set_.placed_polygons()) {
       if (std::max(each.box.cols, each.box.rows) >= pack_side) large_boxes.push_back(each.box);
@@ -195,6 +203,13 @@ class RegionCensus final : public Pass<RegionAnswer> {
   [[nodiscard]] bool is_scouting() const { return inputs_.job.measures.is_scouting; }
   [[nodiscard]] bool is_repeated() const { return medians_ && !medians_->is_first(); }
   [[nodiscard]] bool keeps_summaries() const override { return is_scouting(); }
+  [[nodiscard]] bool is_answered() const {
+    return !from_tables_.empty() && set_.placed_polygons().empty();
+  }
+  [[nodiscard]] Inputs with_all_regions(Inputs inputs) const {
+    inputs.regions = all_regions_;
+    return inputs;
+  }
 
   // Entries are stored too, but their order is the index's business and never shows in the result.
   [[nodiscard]] bool stores_while_merging() const override {
@@ -238,6 +253,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
       TRY_ASSIGN(outcome.next_pass, medians_->conclude(held));
       if (outcome.next_pass) return outcome;
     }
+    held.landscapes.insert(held.landscapes.end(), from_tables_.begin(), from_tables_.end());
     const Inputs& asked = medians_ ? medians_->asked() : inputs_;
     LeafWatch unwatched;
     RegionReducer reducer(asked, medians_, unwatched);
@@ -247,14 +263,17 @@ class RegionCensus final : public Pass<RegionAnswer> {
     if (!inputs_.sinks.entries && !all.entries.has_each_once(set_.size()))
       return regions_lost_or_repeated();
     outcome.entries = std::move(all.entries);
-    TRY_ASSIGN(outcome.document, document_ ? *document_ : document_without_regions(asked));
+    TRY_ASSIGN(outcome.document,
+               document_ ? *document_ : document_without_regions(with_all_regions(asked)));
     return outcome;
   }
 
-  Inputs inputs_;
+  Inputs inputs_;  // Its regions lack the polygons of those that tables have answered.
+  std::shared_ptr<const RegionSet> all_regions_;
   const RegionSet& set_;
   std::optional<MedianPass> medians_;
   WholeSums sums_;
+  std::vector<Unsettled> from_tables_;
   mutable std::optional<Json> document_;  // A root makes it while the parts run.
 };
 
@@ -385,8 +404,9 @@ Result<Json> document_without_regions(const Inputs& inputs) {
 }
 
 std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs, std::optional<MedianPass> medians,
-                                                  WholeSums sums) {
-  return std::make_shared<RegionCensus>(std::move(inputs), std::move(medians), std::move(sums));
+                                                  WholeSums sums, tables::AnsweredRegions stored) {
+  return std::make_shared<RegionCensus>(std::move(inputs), std::move(medians), std::move(sums),
+                                        std::move(stored));
 }
 
 }  // namespace patchcensus

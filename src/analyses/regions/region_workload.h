@@ -5,6 +5,7 @@
 
 #include "analyses/census/median_pass.h"
 #include "analyses/inputs.h"
+#include "analyses/tables/look_up.h"
 #include "census/whole_sizes.h"
 #include "exec/pass.h"
 #include "packed/packed_map.h"
@@ -46,6 +47,7 @@ void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result);
 
 // `sums` are those across borders, if an earlier pass has found them.
 [[nodiscard]] std::shared_ptr<const LocalWorkload> regions_pass(
-    Inputs inputs, std::optional<MedianPass> medians = {}, WholeSums sums = {});
+    Inputs inputs, std::optional<MedianPass> medians = {}, WholeSums sums = {},
+    tables::AnsweredRegions stored = {});
 
 }  // namespace patchcensus

@@ -4,6 +4,7 @@
 #include "analyses/layer_orders.h"
 #include "analyses/regions/across_borders.h"
 #include "analyses/request_tail.h"
+#include "analyses/tables/look_up.h"
 #include "base/called_off.h"
 #include "census/edit_options.h"
 #include "census/landmarks.h"
@@ -16,6 +17,9 @@ namespace patchcensus {
 namespace {
 
 constexpr uint64_t cost_of_a_tile = 1'500;
+
+// Of a map or a region that stored tables answer.
+constexpr uint64_t cost_of_a_table = 4 * cost_of_a_layer;
 
 // Within a large place most packs have an index, which is read this many times faster than cells.
 constexpr uint64_t cells_over_index = 16;
@@ -185,6 +189,30 @@ bool can_join_piece(const LayerPlan& layer, const LayerPlan& last, uint64_t cost
   return cost_of_piece + layer.cost <= most_cost;
 }
 
+// A layer's lead looks in the tables before it cuts the layer. If it finds them damaged, the query
+// merely takes longer than its price.
+void price_by_tables(const Job& asked, const MapRecord& map, const PlacedMap& placed,
+                     LayerPlan& layer) {
+  const Indexing& indexing = map.indexing;
+  const auto is_asked_for = [&](const DeclaredSet& set) {
+    return set.name == asked.region_set && set.field == asked.region_field;
+  };
+  if (layer.order->form != OrderForm::query_in_parts || !may_reuse(asked) ||
+      std::ranges::count(indexing.listed, tables_kind, &ListedIndex::kind) == 0 ||
+      (placed.regions && std::ranges::none_of(indexing.sets, is_asked_for)))
+    return;
+  const MapFacts& facts = *placed.facts;
+  Job job = asked;
+  if (!tables::suits_tables(job) || !fit_job(job, {&facts.info, 1})) return;
+  const auto [landscapes, share] = tables::expected_of_tables(
+      job, facts.info, facts.classes, indexing.legends, placed.regions.get());
+  if (landscapes == 0) return;
+  layer.cost = cost_of_a_table * landscapes +
+               static_cast<uint64_t>(static_cast<double>(layer.cost) * std::max(1 - share, 0.0));
+  layer.is_large = layer.is_large && share < 1;
+  layer.suits_history = false;
+}
+
 // All of the request but what chooses the regions and the metrics.
 std::string key_of_landscape(const std::string& request) {
   const std::string_view text = json_of_request(request);
@@ -278,12 +306,10 @@ Result<QueryPlan> plan_query(const std::string& account,
   QueryPlan plan{placing};
   uint64_t cost = 0;
   uint64_t sure_cost = 0;  // With that of the landmarks.
-  std::map<std::string_view, size_t> first_on_grid;
+  std::map<std::string_view, LayerPlan> plan_on_grid;
   for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
-    const auto [first, is_new] = first_on_grid.try_emplace(placed[layer].facts->grid_key, layer);
-    if (!is_new) {
-      plan.layers.push_back(plan.layers[first->second]);
-    } else {
+    const auto [first, is_new] = plan_on_grid.try_emplace(placed[layer].facts->grid_key);
+    if (is_new) {
       TRY(check_still_wanted());
       auto own = plan_layer(account, resolved, layer,
                             placed.subspan(layer, resolved.maps_per_layer()), tiny_cells);
@@ -292,9 +318,10 @@ Result<QueryPlan> plan_query(const std::string& account,
       plan.memory_bytes += memory_bytes_of(*own->order) +
                            (own->landscape.empty() ? 0 : 2 * own->order->request.size());
       TRY(reserve(plan.memory_bytes));
-      plan.layers.push_back(std::move(*own));
+      first->second = std::move(*own);
     }
-    LayerPlan& added = plan.layers.back();
+    LayerPlan& added = plan.layers.emplace_back(first->second);
+    price_by_tables(resolved.job, resolved.maps[layer].record, placed[layer], added);
     if (added.suits_history) added.history = listed_history(resolved.maps[layer].record);
     const uint64_t of_layer = std::min(added.cost, 64 * max_cost);
     cost += of_layer;

@@ -30,8 +30,11 @@ void link_to_hubs(const Graph& graph, const Hubs& hubs, uint32_t hub, uint32_t e
   }
 }
 
+}  // namespace
+
 // The nodes of a pocket with too many pieces become hubs after all. No other pocket touches them.
-void file_records(const Graph& graph, Pockets& pockets, Thinner& thinner, ClosedPatches& closed) {
+void fold::file_records(const Graph& graph, Pockets& pockets, Thinner& thinner,
+                        ClosedPatches& closed) {
   Hubs& hubs = pockets.hubs;
   HubRecords records(graph.on_ground);
   for (uint32_t node = 0; node < graph.size(); ++node) {
@@ -55,8 +58,6 @@ void file_records(const Graph& graph, Pockets& pockets, Thinner& thinner, Closed
   }
   thinner.thin(records);
 }
-
-}  // namespace
 
 std::string build_fold(Cells cells, const MapInfo& map, uint64_t identity) {
   auto graph = graph_of(std::move(cells), map.ground.get());

@@ -59,9 +59,9 @@ void number_classes(const Palette& palette, Graph& graph) {
 
 // Nothing if there are too many nodes. This is a function of its own so that the labels are freed
 // before the next step.
-std::optional<Links> find_nodes_and_links(const Cells& cells, const Ground* ground, Graph& graph) {
+std::optional<Links> find_nodes_and_links(const Cells& cells, const Ground* ground, uint64_t most,
+                                          Graph& graph) {
   Labeler labeler;
-  const uint64_t most = most_nodes(graph.pack);
   graph.rims = labeler.visit_patches(cells, graph.pack, {graph.pack, Connectivity::four, ground},
                                      graph.findings, [&](const Patch& patch) {
                                        if (graph.size() <= most) add_node(patch, cells, graph);
@@ -98,10 +98,11 @@ bool has_too_many_runs(const Cells& cells) {
   return count_runs(cells) > most_runs(cells.rect());
 }
 
-std::optional<Graph> graph_of(Cells cells, const Ground* ground) {
-  if (has_too_many_runs(cells)) return std::nullopt;
+std::optional<Graph> graph_of(Cells cells, const Ground* ground, bool takes_noise) {
+  if (!takes_noise && has_too_many_runs(cells)) return std::nullopt;
   Graph graph{cells.rect(), ground != nullptr};
-  const auto links = find_nodes_and_links(cells, ground, graph);
+  const auto links =
+      find_nodes_and_links(cells, ground, takes_noise ? UINT32_MAX : most_nodes(graph.pack), graph);
   if (!links) return std::nullopt;
   cells = {};
   list_arcs(*links, graph);

@@ -46,7 +46,8 @@ struct Graph {
 // The quicker of the two signs of noise.
 [[nodiscard]] bool has_too_many_runs(const Cells& cells);
 
-// Nothing if the cells are close to noise.
-[[nodiscard]] std::optional<Graph> graph_of(Cells cells, const Ground* ground);
+// Nothing if the cells are close to noise, unless it `takes_noise`.
+[[nodiscard]] std::optional<Graph> graph_of(Cells cells, const Ground* ground,
+                                            bool takes_noise = false);
 
 }  // namespace patchcensus::fold

@@ -65,4 +65,7 @@ class Thinner {
   uint32_t turn_ = 0;
 };
 
+// Folds the pockets away. The hubs' records go to `thinner`, which was made for `pockets.hubs`.
+void file_records(const Graph& graph, Pockets& pockets, Thinner& thinner, ClosedPatches& closed);
+
 }  // namespace patchcensus::fold

@@ -17,6 +17,7 @@
 #include "support/full_census.h"
 #include "support/local_run.h"
 #include "support/scratch_folder.h"
+#include "support/stored_tables.h"
 
 namespace patchcensus {
 namespace {
@@ -83,6 +84,11 @@ class Trial {
 
   void add_chips() { ASSERT_TRUE(map_->add_to_cache(0, PackFile::chips).value()); }
 
+  void add_tables(const std::vector<Region>& regions = {},
+                  const tables::BuildSettings& settings = {}) {
+    derived_ = {build_tables(store_, map_, settings, regions).value()};
+  }
+
   // Each of these compares an answer with the plain one, and says whether it took the shortcut.
   bool census(const std::vector<Region>& regions, Json request = Json::object()) {
     request["region_field"] = "name";
@@ -100,6 +106,21 @@ class Trial {
       chore->work();
       chores_->on_done(chore->name);
     }
+    return was_taken;
+  }
+
+  bool census_without_regions(const Json& request) {
+    is_taken_ = false;
+    Json fast = run_locally(open(map_, {}, request), 1).value().json;
+    const bool was_taken = is_taken_;
+    const Inputs plain = open(land_, {}, request);
+    const auto on_pass = [](const char* /*activity*/, uint64_t /*cells*/) {
+      return ProgressSink();
+    };
+    Json slow = analysis_of(plain.job).verify(plain, on_pass).value().json;
+    fast.erase("run");
+    slow.erase("run");
+    EXPECT_EQ(Json::diff(fast, slow), Json::array());
     return was_taken;
   }
 
@@ -289,7 +310,11 @@ class Trial {
     const auto regions_for = [&](const Job& /*job*/, const CellSource& on) {
       return std::make_shared<const RegionSet>(regions, on.info().rect());
     };
-    return open_inputs(read_job(request).value(), {map}, regions_for, {}, map == land_).value();
+    Inputs inputs =
+        open_inputs(read_job(request).value(), {map}, regions_for, {}, map == land_).value();
+    inputs.derived = derived_;
+    inputs.store_of_derived = store_;
+    return inputs;
   }
 
   std::atomic<bool>& is_taken_;
@@ -301,6 +326,7 @@ class Trial {
   std::shared_ptr<DrawnMap> land_;
   std::shared_ptr<PackedMap> map_;
   std::string landmarks_;
+  std::vector<Derived> derived_;
 };
 
 // A few chunks more than a pack across, and over one chunk down.
@@ -456,6 +482,33 @@ TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
       EXPECT_TRUE(trial.census(boxed({0, 0, 120, 120}), request));
       EXPECT_FALSE(trial.links({0, 0, 120, 1}));
       EXPECT_TRUE(trial.links({0, 0, 120, 120}));
+      break;
+    }
+    case table_of_whole_map: {
+      const Json merged{{"reclass", {{"3", 1}, {"4", nullptr}}}, {"connectivity", 4}};
+      trial.import({1024, 1023});
+      trial.add_tables();
+      EXPECT_FALSE(trial.census_without_regions(merged));
+      trial.import({1024, 1024});
+      trial.add_tables();
+      EXPECT_TRUE(trial.census_without_regions(merged));
+      EXPECT_TRUE(trial.census_without_regions({{"window", {0, 0, 1024, 1024}}}));
+      for (const Json& other : {Json{{"window", {0, 0, 1024, 1023}}}, Json{{"tile", 500}},
+                                Json{{"convention", "landscapemetrics"}}, Json{{"edge_depth", 1}},
+                                Json{{"metrics", {"area_md"}}}, Json{{"metrics", {"gyrate_mn"}}},
+                                Json{{"reclass", {{"3", 1234}}}}}) {
+        EXPECT_FALSE(trial.census_without_regions(other)) << other;
+      }
+      break;
+    }
+    case table_of_region: {
+      trial.import({pack_side + 4, pack_side}, 61);
+      std::vector<Region> regions = boxed({1, 0, pack_side - 1, pack_side});
+      regions.push_back(notched(700, 900).front());
+      trial.add_tables(regions, {.square_side = 1024});
+      EXPECT_FALSE(trial.census({regions[0], {"moved", notched(700, 901).front().polygons}}));
+      EXPECT_TRUE(trial.census(regions, {{"reclass", {{"3", 1}}}}));
+      EXPECT_TRUE(trial.census({{"renamed", regions[1].polygons}}));
       break;
     }
     case shared_lattice:
