@@ -1,5 +1,7 @@
 #include "store/circuit_breaker.h"
 
+#include "store/s3_store.h"
+
 namespace patchcensus {
 namespace {
 
@@ -16,7 +18,9 @@ Duration CircuitBreaker::silence() const {
 Result<> CircuitBreaker::check_closed() const {
   if (silence() < store_silence_limit) return {};
   const std::lock_guard lock(mutex_);
-  if (failure_ && (calls_ > 0 || now_() - returned_ < try_again_after)) return fail(*failure_);
+  // A busy bucket may throttle some keys alone, and its client slows down by itself.
+  if (!failure_ || says_bucket_is_busy(*failure_)) return {};
+  if (calls_ > 0 || now_() - returned_ < try_again_after) return fail(*failure_);
   return {};
 }
 

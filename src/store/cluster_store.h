@@ -94,6 +94,8 @@ class ClusterStore final : public Store {
   [[nodiscard]] size_t puts_at_once() const override { return store_->puts_at_once(); }
 
  private:
+  using Outcomes = std::vector<Result<std::string>>;
+
   struct FailedReads {
     Instant first;
     Instant last;
@@ -111,7 +113,8 @@ class ClusterStore final : public Store {
   [[nodiscard]] Result<std::string> unless_unreadable(const std::string& key,
                                                       Result<std::string> bytes);
   [[nodiscard]] Result<> check_unless_trusted();
-  [[nodiscard]] Result<std::string> read(const StoreRange& range);
+  [[nodiscard]] Outcomes read_round(std::span<const StoreRange> ranges);
+  void confirm_absences(std::span<const StoreRange> ranges, Outcomes& outcomes);
 
   template <class Call>
   auto between_checks(Call call) -> decltype(call());

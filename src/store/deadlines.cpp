@@ -159,10 +159,17 @@ class TimelyStore final : public Store {
   Result<> remove_markers(const std::string& folder) override {
     return store_->remove_markers(folder);
   }
-  Result<std::string> get(const std::string& key) override { return read(&Store::get, key); }
+  // A bucket's client watches and repeats its reads by itself, without a thread for each.
+  Result<std::string> get(const std::string& key) override {
+    return is_bucket_ ? store_->get(key) : read(&Store::get, key);
+  }
   Result<std::string> get_range(const std::string& key, uint64_t offset,
                                 uint64_t size_bytes) override {
-    return read(&Store::get_range, key, offset, size_bytes);
+    return is_bucket_ ? store_->get_range(key, offset, size_bytes)
+                      : read(&Store::get_range, key, offset, size_bytes);
+  }
+  std::vector<Result<std::string>> get_ranges(std::span<const StoreRange> ranges) override {
+    return is_bucket_ ? store_->get_ranges(ranges) : Store::get_ranges(ranges);
   }
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
     return read(&Store::list, folder);
@@ -180,13 +187,13 @@ class TimelyStore final : public Store {
  private:
   template <class T, class... Parameters, class... Values>
   Result<T> read(Result<T> (Store::*method)(Parameters...), const Values&... values) {
-    return in_time<T>(is_bucket_ ? &reads_ : nullptr, !is_bucket_,
+    return in_time<T>(is_bucket_ ? &listings_ : nullptr, !is_bucket_,
                       [&] { return std::bind_front(method, store_, values...); });
   }
 
   const std::shared_ptr<Store> store_;
   const bool is_bucket_ = store_->is_remote();
-  Tail reads_;
+  Tail listings_;
   Tail writes_;
 };
 

@@ -1,14 +1,11 @@
 #include "store/s3_store.h"
 
 #include <algorithm>
-#include <chrono>
-#include <random>
-#include <thread>
 
 #include "base/pulse.h"
 #include "net/url.h"
 #include "store/keys.h"
-#include "store/s3/bucket.h"
+#include "store/s3/calls.h"
 #include "store/s3/endpoint.h"
 #include "store/s3/refusal.h"
 #include "store/s3_xml.h"
@@ -17,60 +14,12 @@
 namespace patchcensus {
 namespace {
 
-using namespace std::chrono_literals;
-
-// Few attempts are made here. The caller tries again too, and can meanwhile tell the user what it
-// is waiting for.
-constexpr int most_attempts = 4;
-constexpr auto no_new_attempt_after = 5s;
-
-// Two failures that took this long mean a broken network, and the caller should hear of it soon.
-constexpr auto no_third_attempt_after = 1s;
-constexpr auto connect_timeout = 1200ms;  // TCP repeats a lost first packet after a second.
-constexpr auto first_pause = 20ms;
-constexpr auto stall_timeout = 10s;
-constexpr auto request_timeout = 10min;
-
 constexpr const char* of_bytes = "Content-Type: application/octet-stream";
-
-void pause_before(int attempt) {
-  std::random_device random;
-  const std::chrono::microseconds typical = first_pause * (1 << 2 * (attempt - 1));
-  std::this_thread::sleep_for(typical * std::uniform_real_distribution(0.5, 1.5)(random));
-}
-
-Result<std::string> body_of(const Bucket& bucket, BucketUse use, const HttpRequest& request,
-                            HttpResponse response) {
-  if (response.status / 100 == 2) return std::move(response.body);
-  // Our ranges begin at the first byte, so this one was asked of an empty object.
-  if (s3_error_code(response.body) == "InvalidRange") return std::string();
-  return fail(error_of_refusal(bucket, use, request, response));
-}
-
-// A failed request may still land, unless the store has turned it away. That does no harm, but for
-// a stamp: once its repeat is proven, it would make an old copy pass for the store (stamps.h).
-Result<std::string> call_with_retries(const Bucket& bucket, BucketUse use,
-                                      const HttpRequest& request) {
-  const auto start = std::chrono::steady_clock::now();
-  for (int attempt = 1;; ++attempt) {
-    auto response = bucket.call(request);
-    const bool is_turned_away = response && (response->status == 429 || response->status == 503);
-    auto body = std::move(response).and_then(
-        [&](HttpResponse&& answer) { return body_of(bucket, use, request, std::move(answer)); });
-    if (request.is_sent_once && !is_turned_away) return body;
-    if (body || body.error().problem != Problem::unavailable || attempt == most_attempts ||
-        std::chrono::steady_clock::now() - start >
-            (attempt == 1 ? no_new_attempt_after : no_third_attempt_after)) {
-      return body;
-    }
-    pause_before(attempt);
-  }
-}
 
 class S3Store final : public Store {
  public:
   S3Store(Bucket bucket, std::string prefix, BucketUse use)
-      : bucket_(std::move(bucket)), prefix_(std::move(prefix)), use_(use) {}
+      : calls_(std::move(bucket), use), prefix_(std::move(prefix)) {}
 
   [[nodiscard]] size_t puts_at_once() const override { return 8; }
 
@@ -82,17 +31,30 @@ class S3Store final : public Store {
     return fail(is_odd ? Error{Problem::unavailable, outcome.error().message} : outcome.error());
   }
 
-  Result<std::string> get(const std::string& key) override { return call_on_object("GET", key); }
+  Result<std::string> get(const std::string& key) override { return get_range(key, 0, UINT64_MAX); }
 
   Result<std::string> get_range(const std::string& key, uint64_t offset,
                                 uint64_t size_bytes) override {
-    TRY(check_key(key));
-    auto bytes = call("GET", path_of(key), {},
-                      fmt::format("Range: bytes={}-{}", offset, offset + size_bytes - 1));
-    if (bytes && bytes->size() > size_bytes) {  // It ignored the range.
-      return bytes->substr(std::min<size_t>(offset, bytes->size()), size_bytes);
+    const StoreRange range{key, offset, size_bytes};
+    return std::move(get_ranges({&range, 1}).front());
+  }
+
+  std::vector<Result<std::string>> get_ranges(std::span<const StoreRange> ranges) override {
+    std::vector<Result<std::string>> outcomes(ranges.size());
+    std::vector<BucketCalls::Read> reads;
+    for (size_t i = 0; i < ranges.size(); ++i) {
+      const Result<> is_valid = check_key(ranges[i].key);
+      is_valid ? reads.push_back(read_of(ranges[i])) : void(outcomes[i] = fail(is_valid.error()));
     }
-    return bytes;
+    auto bodies = calls_.read(reads);
+    for (size_t i = 0, read = 0; i < ranges.size(); ++i) {
+      if (!outcomes[i]) continue;
+      auto& bytes = outcomes[i] = std::move(bodies[read++]);
+      const auto& [key, offset, size_bytes] = ranges[i];
+      if (bytes && bytes->size() > size_bytes)  // It ignored the range.
+        bytes = bytes->substr(std::min<size_t>(offset, bytes->size()), size_bytes);
+    }
+    return outcomes;
   }
 
   // S3 sends the status before it copies, so only the body tells whether that went well.
@@ -101,7 +63,7 @@ class S3Store final : public Store {
   Result<> copy(const std::string& from, const std::string& to) override {
     TRY(check_key(from));
     TRY(check_key(to));
-    const std::string source = "/" + percent_encode(bucket_.name()) + path_of(from);
+    const std::string source = "/" + percent_encode(calls_.bucket().name()) + path_of(from);
     const auto xml = call("PUT", path_of(to), {}, "x-amz-copy-source:" + source,
                           /*is_sent_once=*/true);
     if (xml && xml->find("</CopyObjectResult>") != xml->npos) return {};
@@ -155,16 +117,20 @@ class S3Store final : public Store {
  private:
   Result<std::string> call(std::string method, const std::string& target, std::string_view body,
                            std::string header = of_bytes, bool is_sent_once = false) {
-    return call_with_retries(bucket_, use_,
-                             {.method = std::move(method),
-                              .url = target,
-                              .headers = {std::move(header)},
-                              .body = body,
-                              .connect_timeout = connect_timeout,
-                              .timeout = request_timeout,
-                              .stall_timeout = stall_timeout,
-                              .gives_up_on_lost_packets = true,
-                              .is_sent_once = is_sent_once});
+    HttpRequest request = BucketCalls::request(std::move(method), target, std::move(header), body);
+    request.is_sent_once = is_sent_once;
+    return calls_.call(request);
+  }
+
+  // A node finds out where it is by a few reads, which must not wait behind those of tasks.
+  [[nodiscard]] BucketCalls::Read read_of(const StoreRange& range) const {
+    const auto& [key, offset, size_bytes] = range;
+    HttpRequest request = BucketCalls::request(
+        "GET", path_of(key),
+        range.is_whole() ? of_bytes
+                         : fmt::format("Range: bytes={}-{}", offset, offset + size_bytes - 1));
+    return {std::move(request), size_bytes,
+            /*is_paced=*/!key.starts_with("identity/") && !key.starts_with("ledger/")};
   }
 
   Result<std::string> call_on_object(std::string method, const std::string& key,
@@ -188,7 +154,7 @@ class S3Store final : public Store {
     auto parsed = parse_s3_page(xml);
     if (!parsed || (!token.empty() && parsed->next_token == token)) {
       return fail(Problem::unavailable, "{} sent no usable listing; check that it is an S3 bucket.",
-                  bucket_.url());
+                  calls_.bucket().url());
     }
     return std::move(*parsed);
   }
@@ -206,9 +172,8 @@ class S3Store final : public Store {
     return all;
   }
 
-  const Bucket bucket_;
+  BucketCalls calls_;
   const std::string prefix_;  // Empty, or ending in a slash.
-  const BucketUse use_;
 };
 
 Result<std::shared_ptr<Store>> open_as(BucketUse use, const StoreSettings& settings) {

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/check.h"
 
@@ -63,6 +64,7 @@ class LoopbackSocket {
       other.write({bytes.data(), static_cast<size_t>(size)});
     }
   }
+  int release() { return std::exchange(descriptor_, -1); }
   void shut_down() { shutdown(descriptor_, SHUT_RDWR); }
 
  private:

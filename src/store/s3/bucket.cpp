@@ -33,6 +33,16 @@ std::string region_in(const HttpResponse& response) {
                                           : xml_text(response.body, "Error.Region");
 }
 
+Result<HttpResponse> tidied(const HttpRequest& request, const AwsKeys& keys,
+                            Result<HttpResponse> response) {
+  // Amazon's refusals quote the request.
+  if (response && response->status >= 300) hide_secret(response->body, keys.session_token);
+  // Readers of ranges go by the status, which is 400 for a key that is too long to exist.
+  if (response && response->status == 400 && refusal_in(request, *response) == Refusal::absent)
+    response->status = 404;
+  return response;
+}
+
 }  // namespace
 
 Bucket::Bucket(StoreSettings settings, std::string name)
@@ -86,8 +96,14 @@ Result<FoundKeys> Bucket::keys() const {
   return found || found.error().problem != Problem::not_found ? found : FoundKeys();
 }
 
-Result<HttpResponse> Bucket::send(HttpRequest request, const AwsKeys& keys,
-                                  const Demands& demands) const {
+Result<Bucket::Signing> Bucket::signing() const {
+  TRY_ASSIGN(FoundKeys used, keys());
+  return Signing{std::move(used), demands()};
+}
+
+HttpRequest Bucket::signed_request(HttpRequest request, const Signing& signing) const {
+  const AwsKeys& keys = signing.used.keys;
+  const Demands& demands = signing.met;
   request.url.insert(0, bucket_url(settings_, name_, demands.region));
   request.tls.ca_file = settings_.ca_file;
   request.slow_connect_timeout = std::chrono::seconds(10);
@@ -99,13 +115,12 @@ Result<HttpResponse> Bucket::send(HttpRequest request, const AwsKeys& keys,
     sign(request, keys, demands.region.empty() ? settings_.region : demands.region, "s3",
          std::time(nullptr));
   }
-  auto response = http_call(request);
-  // Amazon's refusals quote the request.
-  if (response && response->status >= 300) hide_secret(response->body, keys.session_token);
-  // Readers of ranges go by the status, which is 400 for a key that is too long to exist.
-  if (response && response->status == 400 && refusal_in(request, *response) == Refusal::absent)
-    response->status = 404;
-  return response;
+  return request;
+}
+
+Result<HttpResponse> Bucket::send(const HttpRequest& request, const AwsKeys& keys,
+                                  const Demands& demands) const {
+  return tidied(request, keys, http_call(signed_request(request, {{keys}, demands})));
 }
 
 std::string Bucket::last_path_read(const std::string& learnt) const {
@@ -123,19 +138,27 @@ bool Bucket::still_reads(const AwsKeys& keys, HttpRequest like, const Demands& d
   like.headers = {"Range: bytes=0-0"};
   like.on_body = [](std::string_view /*unwanted*/) { return true; };
   like.on_headers = nullptr;
-  const auto response = send(std::move(like), keys, demands);
+  const auto response = send(like, keys, demands);
   return response && response->status < 300;
 }
 
-// Only a request that was turned away is sent again, so none takes effect twice.
 Result<HttpResponse> Bucket::call(const HttpRequest& request) const {
-  TRY_ASSIGN(FoundKeys used, keys());
-  Demands met = demands();
+  TRY_ASSIGN(const Signing first, signing());
+  return conclude(request, first, http_call(signed_request(request, first)));
+}
+
+// Only a request that was turned away is sent again, so none takes effect twice.
+Result<HttpResponse> Bucket::conclude(const HttpRequest& request, Signing signing,
+                                      Result<HttpResponse> first) const {
+  FoundKeys& used = signing.used;
+  Demands& met = signing.met;
+  first = tidied(request, used.keys, std::move(first));
   const bool is_read =
       (request.method == "GET" || request.method == "HEAD") && request.url.starts_with('/');
   bool are_keys_proven = false;
   for (int corrections = 0;; ++corrections) {
-    TRY_ASSIGN(HttpResponse response, send(request, used.keys, met));
+    TRY_ASSIGN(HttpResponse response,
+               corrections == 0 ? std::exchange(first, {}) : send(request, used.keys, met));
     if (response.status < 300 && is_read && found_keys_) std::ignore = last_path_read(request.url);
     if (response.status < 300 || response.status > 403) return response;
     const bool may_correct = corrections < most_corrections;

@@ -13,6 +13,19 @@ namespace patchcensus {
 // May be used from many threads.
 class Bucket {
  public:
+  // What refusals have taught this process about the bucket.
+  struct Demands {
+    std::string region;  // Empty until the server names one.
+    bool needs_md5 = false;
+
+    bool operator==(const Demands&) const = default;
+  };
+
+  struct Signing {
+    FoundKeys used;
+    Demands met;
+  };
+
   // Sends nothing. The location in `settings` is not used.
   Bucket(StoreSettings settings, std::string name);
 
@@ -28,15 +41,13 @@ class Bucket {
   // says where they came from. So a 403 in an answer is about the object, and not about the keys.
   [[nodiscard]] Result<HttpResponse> call(const HttpRequest& request) const;
 
+  // The same in three steps, for a caller who sends the signed request itself.
+  [[nodiscard]] Result<Signing> signing() const;
+  [[nodiscard]] HttpRequest signed_request(HttpRequest request, const Signing& signing) const;
+  [[nodiscard]] Result<HttpResponse> conclude(const HttpRequest& request, Signing signing,
+                                              Result<HttpResponse> first) const;
+
  private:
-  // What refusals have taught this process about the bucket.
-  struct Demands {
-    std::string region;  // Empty until the server names one.
-    bool needs_md5 = false;
-
-    bool operator==(const Demands&) const = default;
-  };
-
   [[nodiscard]] Demands demands(const std::optional<Demands>& learnt = {}) const;
   [[nodiscard]] Demands demands_in(const HttpResponse& refusal, Demands before) const;
   [[nodiscard]] Result<FoundKeys> keys() const;
@@ -45,7 +56,7 @@ class Bucket {
   [[nodiscard]] std::string last_path_read(const std::string& learnt = "") const;
   [[nodiscard]] bool still_reads(const AwsKeys& keys, HttpRequest like,
                                  const Demands& demands) const;
-  [[nodiscard]] Result<HttpResponse> send(HttpRequest request, const AwsKeys& keys,
+  [[nodiscard]] Result<HttpResponse> send(const HttpRequest& request, const AwsKeys& keys,
                                           const Demands& demands) const;
 
   StoreSettings settings_;

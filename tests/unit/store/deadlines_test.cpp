@@ -26,7 +26,9 @@ class SlowOnce final : public Store {
   Result<std::string> get(const std::string& /*key*/) override {
     return call().map([] { return std::string(1 << 20, 'x'); });
   }
-  Result<std::vector<ObjectInfo>> list(const std::string& /*folder*/) override { return {}; }
+  Result<std::vector<ObjectInfo>> list(const std::string& /*folder*/) override {
+    return call().map([] { return std::vector<ObjectInfo>(10'000); });
+  }
   Result<std::vector<std::string>> list_folders(const std::string& /*folder*/) override {
     return {};
   }
@@ -44,12 +46,12 @@ class DeadlinesTest : public testing::Test {
   std::shared_ptr<Store> store = with_deadlines(bucket);
 };
 
-TEST_F(DeadlinesTest, AReadInTheSlowTailIsAnsweredByItsRepeat) {
+TEST_F(DeadlinesTest, AListingInTheSlowTailIsAnsweredByItsRepeat) {
   for (int call = 0; call < 200; ++call) ASSERT_TRUE(store->list("maps/"));
   std::promise<void> over;
   bucket->be_slow = [ended = over.get_future().share()] { ended.wait(); };
   bucket->calls = 0;
-  EXPECT_TRUE(store->get("maps/a/b/manifest"));
+  EXPECT_TRUE(store->list("maps/a/"));
   over.set_value();
 }
 
@@ -78,7 +80,7 @@ TEST(Deadlines, TheirThreadsDoNotInheritTheCallersPriority) {
 TEST_F(DeadlinesTest, TheCallersMeterDoesNotDrift) {
   MemoryMeter meter;
   const MeteredMemory counting(meter);
-  for (int call = 0; call < 20; ++call) ASSERT_TRUE(store->get("maps/a"));
+  for (int call = 0; call < 20; ++call) ASSERT_TRUE(store->list("maps/"));
   EXPECT_LT(std::abs(meter.held_bytes), 1 << 16);
 }
 
