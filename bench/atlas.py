@@ -78,6 +78,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--worker-cores", type=int, default=max(1, 3 * CORES // 4 // WORKERS), help="of each of the four workers")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of the cluster, which --dir keeps")
     add("--ceph", action="store_true", help="a new Ceph in place of the stand-in; it adds no delays and counts no reads")
+    add("--explain", type=int, default=0, metavar="N", help="also print the timelines of the N slowest places of up to 10 km")
     add("--profile", action="store_true", help="also say where the workers' time goes in the mix; this needs perf and root")
     arguments = parser.parse_args()
     for name, usual in SIZES[arguments.size]._asdict().items():
@@ -92,9 +93,10 @@ class Askers(NamedTuple):
     atlas: Atlas
     crowd: Crowd
     tokens: dict[str, str]
+    explains: bool
 
     def requests(self, questions: Sequence[Question], sample: set[int], patience: float = PATIENCE_SECONDS) -> list[Request]:
-        bodies = [json.dumps(question.request(self.atlas.world)).encode() for question in questions]
+        bodies = [json.dumps(question.request(self.atlas.world) | ({"explain": True} if self.explains else {})).encode() for question in questions]
         return [
             Request(number, question.due, self.tokens[question.account], question.visitor, body, number in sample, patience)
             for number, (question, body) in enumerate(zip(questions, bodies, strict=True))
@@ -115,9 +117,14 @@ class Bench:
     def _from_empty_caches(self) -> Iterator[Askers]:
         """The accounts are admins, because the answers to other users do not say what was read."""
         with self.atlas.with_empty_caches() as cluster, cluster.tokens_for(ACCOUNTS, "admin") as tokens, Crowd(cluster.servers, 1 + CORES // 16) as crowd:
-            yield Askers(self.atlas, crowd, tokens)
+            yield Askers(self.atlas, crowd, tokens, self.arguments.explain > 0)
 
     def _check(self, asked: report.Asked) -> None:
+        slowest = sorted(report.up_to_10_km(asked), key=lambda each: -each[1].wait)[: self.arguments.explain]
+        for question, outcome in slowest:
+            print(f"{question.kind} at {question.due:.1f} s, {len(question.years)} years: {outcome.wait:.3f} s, status {outcome.status}")
+            for step in json.JSONDecoder().raw_decode("{" + outcome.explanation.decode())[0]["timeline"] if outcome.explanation else []:
+                print(f"  {step.pop('start'):.3f} +{step.pop('seconds'):.3f}", *step.values())
         print(check(self.atlas.program, self.atlas.world, asked, self.dice))
 
     def _send_mix(self, rate: float, seconds: float, checked: int) -> tuple[report.Asked, Meter]:

@@ -44,6 +44,7 @@ class Outcome:
     has_retry_after: bool = False
     text: bytes = b""  # Only if it is kept, or tells of an error.
     costs: dict[str, float] = field(default_factory=dict)  # What the answer's "run" says.
+    explanation: bytes = b""  # The end of that, if the query asked for one.
 
     def is_answered(self) -> bool:
         return self.status == 200
@@ -104,6 +105,7 @@ class Sender:
             outcome.has_retry_after = b"\r\nretry-after:" in reply.head.lower()
             outcome.text = reply.body if request.is_kept or reply.status != 200 else b""
             outcome.costs = {name.decode(): float(value) for name, value in COSTS.findall(reply.body, reply.body.rfind(b'"run":'))}
+            outcome.explanation = b"".join(reply.body.rpartition(b'"routes":')[1:]) if b'"explain"' in request.body and reply.status == 200 else b""
         self.outcomes[request.number] = outcome
 
 

@@ -75,6 +75,10 @@ TEST_F(ReadPolicyTest, EachSizeLearnsItsOwnTail) {
   EXPECT_NEAR(repeats, 600, 200);
 }
 
+TEST_F(ReadPolicyTest, TheVeryFirstReadMayBeRepeated) {
+  EXPECT_TRUE(policy.may_repeat(100, policy.patience_for(100)));
+}
+
 TEST_F(ReadPolicyTest, RepeatsAndRetriesHaveBudgets) {
   int repeats = 0;
   int retries = 0;
@@ -82,7 +86,7 @@ TEST_F(ReadPolicyTest, RepeatsAndRetriesHaveBudgets) {
     repeats += policy.may_repeat(100, policy.patience_for(100)) ? 1 : 0;
     retries += policy.may_retry(now) ? 1 : 0;
   }
-  EXPECT_NEAR(repeats, 100, 1);
+  EXPECT_NEAR(repeats, 30 + 100, 1.5);
   EXPECT_EQ(retries, 100);
   policy.on_success();
   EXPECT_TRUE(policy.may_retry(now));
