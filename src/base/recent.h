@@ -46,6 +46,11 @@ class Recent {
     evict(1);
   }
 
+  [[nodiscard]] bool has(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    return take_known(key) != nullptr;
+  }
+
   // Null if it is not kept. Afterwards it is not.
   [[nodiscard]] Shared take(const std::string& key) {
     const std::lock_guard lock(mutex_);

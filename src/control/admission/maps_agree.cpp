@@ -55,8 +55,12 @@ Result<> check_earlier_imports(const Resolved& resolved, std::span<const PlacedM
 
 }  // namespace
 
-Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
-  TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
+Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder,
+                                                   std::string_view manifest) {
+  std::optional<Manifest> already_read;
+  if (auto decoded = decode_manifest(manifest)) already_read = std::move(*decoded);
+  TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder, {}, MissingIndex::use_cells,
+                                               std::move(already_read)));
   return std::make_shared<const MapFacts>(
       MapFacts{map->info(), map->manifest().classes, map->is_transposed(), grid_key(map->info())});
 }

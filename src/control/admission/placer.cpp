@@ -22,6 +22,7 @@
 #include "regions/geojson.h"
 #include "regions/long_edges.h"
 #include "store/remembering_store.h"
+#include "store/round_of_reads.h"
 
 namespace patchcensus {
 namespace {
@@ -269,15 +270,30 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
   return std::move(moved).place(job, map.info, seconds_for_discs);
 }
 
+// All in one round trip. Whatever goes wrong is left for the map's own read to meet.
+void Placer::read_manifests_ahead(const Resolved& resolved) {
+  if (store_.puts_at_once() == 1 || !store_.is_remote()) return;
+  std::vector<std::string> folders;
+  std::vector<StoreRange> manifests;
+  for (const auto& map : resolved.maps) {
+    if (maps_.has(map.record.folder)) continue;
+    manifests.push_back({folders.emplace_back(map.record.folder) + manifest_name});
+  }
+  if (manifests.size() < 2) return;
+  const RoundOfReads round(store_, manifests);
+  side_by_side(folders.size(), [&](size_t i) {
+    if (round[i])
+      std::ignore =
+          maps_.get(folders[i], [&] { return read_facts(store_, folders[i], *round[i]); });
+  });
+}
+
 Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reserve& reserve) {
   const Resolved& resolved = placing.resolved;
   std::vector<PlacedMap> placed;
-  std::atomic<size_t> manifests_read = 0;
+  read_manifests_ahead(resolved);
   const auto facts_of = [&](const std::string& folder) {
-    return maps_.get(folder, [&] {
-      ++manifests_read;
-      return read_facts(store_, folder);
-    });
+    return maps_.get(folder, [&] { return read_facts(store_, folder); });
   };
   TRY_ASSIGN(const auto tail,
              place_changes_of(placing, std::bind_front(&Placer::text_of, this), facts_of, reserve)
@@ -285,11 +301,6 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
   for (const auto& map : resolved.maps) {
     TRY_ASSIGN(placed.emplace_back().facts, facts_of(map.record.folder));
     placed.back().request_tail = tail;
-    // After one miss, the other manifests are likely to be missing too.
-    if (manifests_read == 0 || store_.puts_at_once() == 1 || !store_.is_remote()) continue;
-    const auto rest = std::span(resolved.maps).subspan(placed.size());
-    side_by_side(rest.size(), [&](size_t i) { std::ignore = facts_of(rest[i].record.folder); });
-    manifests_read = 0;
   }
   TRY(check_maps_agree(resolved, placed));
   if (!placing.has_polygons() || (has_region_table(resolved.job) && !placing.earlier))

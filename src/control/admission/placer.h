@@ -69,6 +69,7 @@ class Placer {
                                            const std::string& folder, const Reserve& reserve);
 
  private:
+  void read_manifests_ahead(const Resolved& resolved);
   Result<std::shared_ptr<const PagedSet>> directory_for(const Placing& placing);
   std::optional<RegionLayer> pick_beside_geojson(const Placing& placing, const Reserve& reserve);
   Result<std::shared_ptr<const std::string>> text_of(const RegionSetRecord& set);
