@@ -185,7 +185,6 @@ class Worker final : public EngineListener {
   // worker_leaves.cpp
   void start_leaf_if_it_may(Held& held);
   void run_leaf(Held& held);
-  [[nodiscard]] bool yields_the_store(const Order& order) const;
   [[nodiscard]] bool has_turn_here(const Order& order) const;
   [[nodiscard]] bool may_wait_for_store(const Order& order, bool is_waiting);
   [[nodiscard]] bool only_waits_for_store(const Held& held) const;
@@ -209,8 +208,7 @@ class Worker final : public EngineListener {
   std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::list<Order>
-      running_leaves_;            // Even those that have been called off, but none that has hung.
-  uint32_t fetching_leaves_ = 0;  // Of small queries.
+      running_leaves_;  // Even those that have been called off, but none that has hung.
   std::set<const Order*> fetching_in_place_;  // Among running_leaves_.
   std::array<std::atomic<uint32_t>, 2>
       waits_of_queries_{};  // By urgency. Leaves' threads count them.

@@ -48,18 +48,20 @@ void Worker::start_leaf_if_it_may(Held& held) {
   const Order& order = held.task.order;
   if (awaits_memory(order)) return;
   if (settings_.is_behind_with_sending()) return;  // We look again at its next heartbeat.
-  if (loader_.holds_back(order, running_leaves_) || yields_the_store(order)) return;
+  if (loader_.holds_back(order, running_leaves_)) return;
   if (!has_turn_here(order)) return;
   if (order.gives_way) settings_.lower_priority_of(payer_of(order));
   run_leaf(held);
 }
 
-// A small query passes the leaves that wait for the store. A large one does so only while the store
-// is silent, since they would otherwise soon compute side by side.
+// A small query passes the leaves that wait for the store. So does a large one, but unless the
+// store is silent only a few for each core, since they will soon compute side by side.
 bool Worker::has_turn_here(const Order& order) const {
   if (has_turn(order, running_leaves_, settings_.cores)) return true;
   if (order.form == OrderForm::job || fetching_in_place_.empty()) return false;
-  if (!order.urgent && settings_.store_silence() < store_silence_limit) return false;
+  if (!order.urgent && running_leaves_.size() >= size_t{most_leaves_per_core} * settings_.cores &&
+      settings_.store_silence() < store_silence_limit)
+    return false;
   std::list<Order> computing;
   for (const Order& other : running_leaves_) {
     if (fetching_in_place_.contains(&other)) continue;
@@ -134,12 +136,6 @@ void Worker::run_leaf(Held& held) {
   held.step->limit = limit;
 }
 
-// While many small queries wait for the store, large ones would fill the line with whole packs.
-bool Worker::yields_the_store(const Order& order) const {
-  if (!goes_direct(order) || order.urgent || 2 * fetching_leaves_ < settings_.cores) return false;
-  return 4 * std::ranges::count(running_leaves_, false, &Order::urgent) >= settings_.cores;
-}
-
 // On the leaf's thread. A query's leaf that finds too many waiting fails, and its lead tries again.
 // If it waited in its place instead, a silent store would soon have stopped every core.
 bool Worker::may_wait_for_store(const Order& order, bool is_waiting) {
@@ -165,7 +161,6 @@ void Worker::on_store_wait(LeafPlace& place, const Order& order, bool is_waiting
   if (!place.running) return;
   if (is_small_query(order)) {
     leave_place(place, order);
-    ++fetching_leaves_;
   } else {
     fetching_in_place_.insert(&**place.running);
   }
@@ -176,7 +171,7 @@ void Worker::on_store_wait(LeafPlace& place, const Order& order, bool is_waiting
 
 void Worker::end_fetching(LeafPlace& place, const Order& order) {
   if (!std::exchange(place.is_fetching, false)) return;
-  place.running ? void(fetching_in_place_.erase(&**place.running)) : void(--fetching_leaves_);
+  if (place.running) fetching_in_place_.erase(&**place.running);
   settings_.count_waiting_thread(payer_of(order), -1);
 }
 
