@@ -15,6 +15,8 @@
 
 namespace patchcensus {
 
+struct RangeCache;
+
 struct ObjectInfo {
   std::string key;
   uint64_t size_bytes = 0;
@@ -72,6 +74,9 @@ class Store {
   }
 
   [[nodiscard]] bool is_remote() const { return !file_of("any"); }
+
+  // Where this node keeps what it has read through (read_through.h), or null.
+  [[nodiscard]] virtual const RangeCache* range_cache() const { return nullptr; }
 
   // How many threads are worth starting to put many small objects.
   [[nodiscard]] virtual size_t puts_at_once() const { return 1; }
