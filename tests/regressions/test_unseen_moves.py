@@ -112,7 +112,8 @@ def test_a_long_check_shows_its_progress_serves_reads_and_fails_no_pending_job(n
     job = cluster.submit({"raster": "land"})
     cluster.kill()
     slow = {name for name in bucket.objects if name.endswith(("/manifest", "/overview", "/result"))}
-    bucket.fault = lambda method, name, _: name in slow and (slow.discard(name), time.sleep(4))[0]
+    answered_at = {}  # A read that is sent again is no quicker.
+    bucket.fault = lambda method, name, _: name in slow and time.sleep(max(0, answered_at.setdefault(name, time.monotonic() + 4) - time.monotonic()))
     set_store(cluster, A, endpoint=f"http://localhost:{bucket.server.server_port}")
     cluster.start(A, "worker-0")
     eventually(lambda: "is being checked (" in cluster.request("GET", "/readyz").text)

@@ -116,6 +116,24 @@ class BucketCalls::Batch {
     group_.begin(transfer);
   }
 
+  // On a narrow line copies slow each other down, so one that leads and advances goes on alone.
+  void look_for_life(Errand& errand, Instant now) {
+    std::optional<Copy> leader;
+    for (uint64_t most_signs = 0; Copy & copy : errand.copies) {
+      const uint64_t signs = copy.transfer->pulse.signs();
+      const bool has_advanced = std::exchange(copy.signs_seen, signs) != signs;
+      if (has_advanced) errand.alive = now;
+      if (signs <= most_signs) continue;
+      most_signs = signs;
+      leader = has_advanced ? std::optional(copy) : std::nullopt;
+    }
+    if (errand.alive == now) show_life();
+    if (!leader) return;
+    for (const Copy& copy : std::exchange(errand.copies, {*leader})) {
+      if (copy.transfer != leader->transfer) group_.call_off(copy.transfer);
+    }
+  }
+
   void look_at(Errand& errand, Instant now) {
     if (errand.copies.empty()) {
       if (errand.attempts++ == 0)
@@ -125,12 +143,7 @@ class BucketCalls::Batch {
       return send(errand);
     }
     errand.due = now + errand.patience;
-    for (Copy& copy : errand.copies) {
-      const uint64_t signs = copy.transfer->pulse.signs();
-      if (std::exchange(copy.signs_seen, signs) == signs) continue;
-      errand.alive = now;
-      show_life();
-    }
+    look_for_life(errand, now);
     if (now - errand.alive >= hang_limit) {
       return end(errand,
                  fail(Problem::unavailable,
