@@ -20,6 +20,7 @@ constexpr Duration longest_wait_for_pace = 1s;
 
 constexpr Duration least_patience = 50ms;
 constexpr Duration most_patience = 2s;
+constexpr uint64_t reads_of_a_first_guess = 25;
 constexpr double repeats_per_read = 0.1;
 
 constexpr double free_retries_per_second = 10;
@@ -48,7 +49,8 @@ void ReadPolicy::on_reply(bool is_busy, Instant now) {
   refusals_ += is_busy ? 1 : 0;
   successes_in_a_row_ = is_busy ? 0 : successes_in_a_row_ + 1;
   // At the lowest pace a window takes 1.6 s, and one that began in an outage would not raise it.
-  if (reads_per_second_ && *reads_per_second_ * Seconds(shortest_window).count() < replies_of_a_window &&
+  if (reads_per_second_ &&
+      *reads_per_second_ * Seconds(shortest_window).count() < replies_of_a_window &&
       successes_in_a_row_ >= successes_of_a_recovery) {
     *reads_per_second_ *= 2;
     replies_ = refusals_ = successes_in_a_row_ = 0;
@@ -74,12 +76,14 @@ void ReadPolicy::adapt(double seconds) {
   if (*reads_per_second_ > 3 * sent_per_second) reads_per_second_.reset();
 }
 
-// Each read lowers it by 0.3%, and each late one raises it by a tenth.
+// Each read lowers it by 0.3%, and each late one raises it by a tenth. The first few lower it
+// faster, or a node that reads little would keep its first guess for minutes.
 Duration ReadPolicy::patience_for(uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   repeats_ = std::min(repeats_ + repeats_per_read, most_repeats);
   Duration& patience = patience_[class_of_size(size_bytes)];
-  return std::exchange(patience, std::max(least_patience, patience * 997 / 1000));
+  const int per_mille = reads_[class_of_size(size_bytes)]++ < reads_of_a_first_guess ? 980 : 997;
+  return std::exchange(patience, std::max(least_patience, patience * per_mille / 1000));
 }
 
 // The reads of one batch are late together, and must not raise it once for each.

@@ -54,6 +54,7 @@ class ReadPolicy {
 
   static constexpr Duration first_patience = std::chrono::milliseconds(200);
   std::array<Duration, 3> patience_{first_patience, first_patience, first_patience};  // By size.
+  std::array<uint64_t, 3> reads_{};
   double repeats_ = most_repeats;  // A process that has just started has the coldest caches.
   double retries_ = most_retries;
   Instant retries_counted_;
