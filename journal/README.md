@@ -172,7 +172,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Placing a polygon](placing.md) | Each by itself, and without a sandbox if it is in the map's CRS. |
 | [Registers](registers.md) | Ten million polygons in pages, picked by name or counted into one table. |
 | [Picks from a distant store](far-picks.md) | A pick reads only its own bytes, and holds up no other query. |
-| [The bucket's client](bucket-client.md) | One pool for all reads, and a pace that follows a bucket's limit. It is not shipped yet. |
+| [The bucket's client](bucket-client.md) | One pool for all reads, and a pace that follows a bucket's limit. |
 | [A read that waits holds no place](waiting-reads.md) | Four places that a silent bucket filled, and what frees each. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |
