@@ -28,7 +28,17 @@ A busy bucket does not open the circuit breaker. The reads by which a node finds
 
 ## In the atlas
 
-ATLAS
+`bench/atlas.py mix --side 73728 --rate 40 --seconds 25 --seed 11`, without histories, on 12 cores of a busy machine. The workers had eight of them. Each row is one run of the same 933 places, and adds one change.
+
+| | The machine's load | p50, s | p99, s | Circles of 50 km: unanswered of 30; p50, s |
+|---|--:|--:|--:|--:|
+| The old client | 76 | 0.126 | **1.250** | 10; 7 to 9 |
+| This client | 53 | 0.123 | **0.320** | 4; 4 to 6 |
+| A control node reads its missing manifests in one round | 114 | 0.172 | 0.516 | 11; 7 to 8 |
+| A large query's leaves pass those that wait for the store | 155 | 0.220 | 0.678 | 0; 3 to 4 |
+
+The last two rows say more about the load than about the small places: the same code with [the cache of ranges](one-cache.md) gave 0.38 to 0.43 s at a load of about 100. The manifests matter only for a node's first queries, which this benchmark leaves out.
+Two rounds of reads, one of them repeated at 0.1 s, take 0.3 s. So without histories the p99 is at its limit.
 
 ## Batches alone
 
@@ -60,7 +70,10 @@ A worker runs about as many tasks as it has cores, so it should see little of th
 
 An earlier run of the story `s3` broke no promise, but one fault missed its job four times, so the client was held back. The rig strikes once a job is acknowledged.
 The acknowledgement waits for a proof of the store, which is writes and listings, and the job runs meanwhile. In two runs on a crowded machine, the acknowledgement took 0.06 to 0.48 s with the old client
-and 0.29 to 0.78 s with the new, and an undisturbed job 0.5 to 1.3 s. So a slow disk beneath the bucket lets the job end first, with either client. STORY
+and 0.29 to 0.78 s with the new, and an undisturbed job 0.5 to 1.3 s. So a slow disk beneath the bucket lets the job end first, with either client.
+On a machine loaded seven times beyond its cores, `s3` and `caches` then failed in the same way. There, acknowledgements took up to 6 s, and even episodes without any fault missed their jobs.
+So we ran `s3` with both clients side by side on the same cores. Outside faults, the median acknowledgement took 1.02 s with the old client and 0.97 s with the new. Both passed, but the old one missed three times in a row.
+**The stories need a machine that is not starved.**
 
 ## Wrong guesses
 
