@@ -75,6 +75,7 @@ TEST(EvenShards, AVeryLargeMapIsImportedByThePoolsThatWillOwnIt) {
   }
   Writer answer;
   write(answer, packs);
+  TileSearch().write(answer);
   ASSERT_TRUE(import->conclude(answer.take()));
 
   const auto map = workloads.open_map("map/").value();
