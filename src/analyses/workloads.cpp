@@ -14,6 +14,7 @@
 #include "analyses/regions/region_table.h"
 #include "analyses/regions/region_workload.h"
 #include "analyses/request_tail.h"
+#include "analyses/tables/stored_sizes.h"
 #include "analyses/whole_query.h"
 #include "census/edit_options.h"
 #include "census/imported_map.h"
@@ -133,6 +134,11 @@ Result<std::shared_ptr<const Workload>> Workloads::open_from_maps(const Order& o
   TRY_ASSIGN(Inputs inputs,
              has_layers ? inputs_of_layer(order, layer, scope) : inputs_of(order, scope));
   if (is_leaf) fetch_ahead(*this, order, places_of(inputs, scope->rect));
+  if (is_leaf && order.form == OrderForm::whole_query && inputs.job.crosses_borders()) {
+    std::vector<std::shared_ptr<const PackedMap>> maps;
+    for (const std::string& folder : order.map_folders) maps.push_back(find_map(folder));
+    tables::fetch_sizes_ahead(inputs, maps, order.derived);
+  }
   if (has_layers_in_each_task(order)) return open_layers(order, std::move(inputs), {}, plan, scope);
   inputs.grain_side = plan.grain_side;
   inputs.is_root =

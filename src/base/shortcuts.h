@@ -24,6 +24,7 @@ enum class Shortcut : uint8_t {
   // Stored tables.
   table_of_whole_map,
   table_of_region,
+  stored_whole_sizes,
 
   // The whole sizes of a region's patches.
   rim_round_small_regions,

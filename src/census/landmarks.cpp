@@ -123,15 +123,22 @@ std::string landmarks_for(const Rect& place, std::string_view landmarks) {
   return out.take();
 }
 
+Result<> follow_to_landmarks(Weigher& weigher, const Rect& box,
+                             std::span<const PlacedPolygon> polygons, const Rect& bounds,
+                             const std::vector<Landmark>& landmarks) {
+  TRY_ASSIGN(WeighedSummary known, weigher.follow(box, polygons, bounds, [&](WeighedSummary& part) {
+    settle_marked(part, landmarks, weigher);
+  }));
+  if (!known.shares.empty()) weigher.finish(std::move(known));
+  return {};
+}
+
 Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job, const RegionSet& set,
                                    std::string_view landmarks, std::function<bool()> abandoned) {
   TRY_ASSIGN(const auto decoded, decode_landmarks(landmarks));
   const Rect bounds = job.frame(source.info()).bounds;
   Weigher weigher(source, job, &set, {.abandoned = std::move(abandoned), .marked = bounds});
-  TRY_ASSIGN(WeighedSummary known,
-             weigher.follow(set.bounds(), set.placed_polygons(), bounds,
-                            [&](WeighedSummary& part) { settle_marked(part, decoded, weigher); }));
-  if (!known.shares.empty()) weigher.finish(std::move(known));
+  TRY(follow_to_landmarks(weigher, set.bounds(), set.placed_polygons(), bounds, decoded));
   return std::move(weigher.sums);
 }
 

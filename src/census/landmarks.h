@@ -27,6 +27,13 @@ struct Landmark {
 // The same bytes, with only what a region within `place` needs: about 2 kB for each pack.
 [[nodiscard]] std::string landmarks_for(const Rect& place, std::string_view landmarks);
 
+// Adds the sums of the polygons' cells in the blocks of `box` to the weigher's.
+// Requires: it marks all of `bounds`, which are the landscape's, and the landmarks ascend.
+[[nodiscard]] Result<> follow_to_landmarks(Weigher& weigher, const Rect& box,
+                                           std::span<const PlacedPolygon> polygons,
+                                           const Rect& bounds,
+                                           const std::vector<Landmark>& landmarks);
+
 // Requires: the landmarks are of this source, under this job's window and classes.
 [[nodiscard]] Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job,
                                                  const RegionSet& set, std::string_view landmarks,

@@ -17,7 +17,6 @@ namespace {
 // than that means that the hubs inside can no longer be folded away.
 constexpr uint64_t most_bytes_for_a_run = 8 << 10;
 constexpr uint64_t most_bytes_inside = 24 << 20;
-constexpr uint64_t most_bytes_of_network = 160 << 20;
 
 // Reads a fold's records in the numbers of the groups and the places of the map.
 struct FoldReading {
@@ -128,6 +127,11 @@ bool do_all_entries_balance(const Folded& folded, const Grouping& grouping) {
 
 tl::unexpected<Error> too_tangled() {
   return fail(Problem::conflict, "The land is too close to noise for a table of every set.");
+}
+
+tl::unexpected<Error> failed_check(const Rect& rect) {
+  return fail(Problem::failed, "The table of {} failed its check; please report this as a bug.",
+              to_string(rect));
 }
 
 bool is_too_tangled(const Error& error) {
@@ -319,10 +323,7 @@ Result<std::string> Folder::finish(Piece piece) {
   std::string object =
       encode({std::move(piece.network), counts_, tabulator_.take()}, grouping_, seed_);
   const auto folded = decode_folded(object, rect, grouping_, seed_);
-  if (!folded || !is_right(*folded, piece.plainly)) {
-    return fail(Problem::failed, "The table of {} failed its check; please report this as a bug.",
-                to_string(rect));
-  }
+  if (!folded || !is_right(*folded, piece.plainly)) return failed_check(rect);
   return object;
 }
 

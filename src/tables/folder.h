@@ -63,6 +63,10 @@ class Folder {
   std::vector<PlainCensus> censuses_;
 };
 
+inline constexpr uint64_t most_bytes_of_network = 160 << 20;
+
+[[nodiscard]] tl::unexpected<Error> failed_check(const Rect& rect);
+
 // Whether the error only says that the land is too close to noise for a table of every set.
 [[nodiscard]] bool is_too_tangled(const Error& error);
 [[nodiscard]] tl::unexpected<Error> too_tangled();

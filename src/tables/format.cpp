@@ -7,6 +7,7 @@
 namespace patchcensus::tables {
 namespace {
 
+constexpr FormatTag networks_tag = "PCtbn001";
 constexpr size_t checksum_bytes = sizeof(uint64_t);
 
 uint64_t checksum_at(std::string_view body, uint64_t offset, uint64_t seed) {
@@ -67,8 +68,8 @@ Place read_place(Reader& in, const Rect& rect) {
   return place_of(rect.col + col, rect.row + static_cast<int64_t>(in.number_up_to(rect.rows - 1)));
 }
 
-void write_network(Writer& out, const Network& network) {
-  const Rect& rect = network.hubs.rect;
+// Its first cells lie within `rect`.
+void write_network(Writer& out, const Network& network, const Rect& rect) {
   out.number(network.hubs.open.size());
   for (size_t i = 0; const Patch& hub : network.hubs.open) {
     const Gains& gains = network.gains[i++];
@@ -95,17 +96,17 @@ void write_network(Writer& out, const Network& network) {
   }
 }
 
-Network read_network(Reader& in, const Rect& rect, size_t groups) {
-  Network network{.hubs = {rect}};
+Network read_network(Reader& in, const Rect& own, const Rect& rect, size_t groups) {
+  Network network{.hubs = {own}};
   const size_t hubs = in.count();
   network.hubs.open.resize(hubs);
   network.gains.resize(hubs);
   for (size_t i = 0; Patch & hub : network.hubs.open) {
     Gains& gains = network.gains[i++];
     hub.first = read_place(in, rect);
-    const Term own = read_term(in);
-    own.add_to(hub);
-    in.require(static_cast<size_t>(hub.code = own.in) < groups);
+    const Term sizes = read_term(in);
+    sizes.add_to(hub);
+    in.require(static_cast<size_t>(hub.code = sizes.in) < groups);
     gains.terms.resize(in.count());
     for (Term& term : gains.terms) term = read_term(in);
     gains.firsts.resize(in.count());
@@ -125,7 +126,7 @@ Network read_network(Reader& in, const Rect& rect, size_t groups) {
       run = {below(UINT32_MAX), below(hubs + 1) - 1};
       length += run.length_cells;
     }
-    in.require(rim.empty() || length == length_of(side, rect));
+    in.require(rim.empty() || length == length_of(side, own));
   }
   return network;
 }
@@ -146,8 +147,15 @@ std::string front_of(const Folded& folded) {
     out.number(edge.upright_faces);
     out.wide_number(edge.ground_length);
   }
-  write_network(out, folded.network);
+  write_network(out, folded.network, folded.network.hubs.rect);
   return out.take();
+}
+
+std::optional<std::string_view> sound_part(std::string_view object, TableRange range,
+                                           uint64_t seed) {
+  const std::string_view bytes =
+      object.substr(std::min<size_t>(range.offset, object.size()), range.size_bytes);
+  return is_sound(bytes, range.offset, seed) ? std::optional(bytes) : std::nullopt;
 }
 
 // Empty, as zeros are read, if it has no patches.
@@ -241,7 +249,7 @@ std::optional<Folded> decode_front(std::string_view bytes, const Rect& rect,
     EdgeFaces& edge = folded.counts.edges[{read_group(), read_group()}];
     edge = {in.number(), in.number(), in.wide_number()};
   }
-  folded.network = read_network(in, rect, grouping.size());
+  folded.network = read_network(in, rect, rect, grouping.size());
   return in.finished() ? std::optional(std::move(folded)) : std::nullopt;
 }
 
@@ -255,26 +263,47 @@ std::optional<SetTotals> decode_entry(std::string_view bytes, const Rect& rect) 
   return in.ok() ? std::optional(std::move(entry)) : std::nullopt;
 }
 
+std::optional<Folded> decode_without_entries(std::string_view object, const Rect& rect,
+                                             const Grouping& grouping, uint64_t seed) {
+  const auto layout = decode_layout(object, seed);
+  const auto front = layout ? sound_part(object, layout->front(), seed) : std::nullopt;
+  return front ? decode_front(*front, rect, grouping) : std::nullopt;
+}
+
 std::optional<Folded> decode_folded(std::string_view object, const Rect& rect,
                                     const Grouping& grouping, uint64_t seed) {
-  const auto sound_part = [&](TableRange range) {
-    const std::string_view bytes =
-        object.substr(std::min<size_t>(range.offset, object.size()), range.size_bytes);
-    return is_sound(bytes, range.offset, seed) ? std::optional(bytes) : std::nullopt;
-  };
   const auto layout = decode_layout(object, seed);
-  const auto front = layout ? sound_part(layout->front()) : std::nullopt;
-  auto folded = front ? decode_front(*front, rect, grouping) : std::nullopt;
+  auto folded = decode_without_entries(object, rect, grouping, seed);
   if (!layout || !folded) return std::nullopt;
   Table& table = folded->table = Table(layout->groups);
   bool is_whole = true;
   for_each_stored_set(*layout, grouping, [&](SetId set) {
-    const auto slot = sound_part(layout->slot_of(set, grouping).value());
+    const auto slot = sound_part(object, layout->slot_of(set, grouping).value(), seed);
     auto entry = slot ? decode_entry(*slot, rect) : std::nullopt;
     is_whole &= entry.has_value();
     if (entry && entry->totals.patches > 0) table[set] = std::move(*entry);
   });
   return is_whole ? std::move(folded) : std::nullopt;
+}
+
+std::string encode_networks(std::span<const Network> networks, const Rect& map, uint64_t seed) {
+  Writer out;
+  out.fixed(seed);
+  out.number(networks.size());
+  for (const Network& network : networks) {
+    write(out, network.hubs.rect);
+    write_network(out, network, map);
+  }
+  return seal(networks_tag, out.take());
+}
+
+std::optional<std::vector<Network>> decode_networks(std::string_view object, const Rect& map,
+                                                    const Grouping& grouping, uint64_t seed) {
+  Reader in(unseal(networks_tag, object).value_or(""));
+  in.require(in.fixed<uint64_t>() == seed);
+  std::vector<Network> networks(in.count());
+  for (Network& network : networks) network = read_network(in, read_rect(in), map, grouping.size());
+  return in.finished() ? std::optional(std::move(networks)) : std::nullopt;
 }
 
 void add_entry(const SetTotals& entry, Code code, size_t digest, Totals& totals) {

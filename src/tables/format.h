@@ -48,6 +48,17 @@ struct TableLayout {
 [[nodiscard]] std::optional<TableLayout> decode_layout(std::string_view prefix, uint64_t seed);
 [[nodiscard]] std::optional<Folded> decode_folded(std::string_view object, const Rect& rect,
                                                   const Grouping& grouping, uint64_t seed);
+[[nodiscard]] std::optional<Folded> decode_without_entries(std::string_view object,
+                                                           const Rect& rect,
+                                                           const Grouping& grouping, uint64_t seed);
+
+// An object of networks alone, whose first cells may lie anywhere on the map.
+[[nodiscard]] std::string encode_networks(std::span<const Network> networks, const Rect& map,
+                                          uint64_t seed);
+[[nodiscard]] std::optional<std::vector<Network>> decode_networks(std::string_view object,
+                                                                  const Rect& map,
+                                                                  const Grouping& grouping,
+                                                                  uint64_t seed);
 
 // These two require that the bytes are sound. The first leaves the table empty.
 [[nodiscard]] std::optional<Folded> decode_front(std::string_view bytes, const Rect& rect,

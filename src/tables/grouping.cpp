@@ -65,16 +65,24 @@ std::optional<SetId> Grouping::set_of(Code code, std::span<const Code> code_of_c
                                                         : set;
 }
 
+std::vector<Code> codes_of(const Reclass& reclass, std::span<const Code> classes) {
+  std::vector<Code> codes;
+  for (const Code code : classes) codes.push_back(reclassed(reclass, code));
+  return codes;
+}
+
 std::optional<std::vector<Choice>> choose_entries(
     std::span<const Grouping> groupings, std::span<const Code> code_of_class, Connectivity rule,
-    const std::function<bool(size_t grouping)>& usable) {
+    const std::function<bool(size_t grouping)>& usable, bool needs_digests) {
   const auto choose = [&](Code code) -> std::optional<Choice> {
     for (size_t i = 0; i < groupings.size(); ++i) {
-      const auto set = usable(i) ? groupings[i].set_of(code, code_of_class, rule) : std::nullopt;
+      const auto set =
+          !usable || usable(i) ? groupings[i].set_of(code, code_of_class, rule) : std::nullopt;
       if (!set) continue;
       const DigestCodes kept = groupings[i].digest_codes_of(*set);
       const auto digest = static_cast<size_t>(std::ranges::find(kept, code) - kept.begin());
-      if (digest < kept.size() || code == background_code) return Choice{code, *set, digest, i};
+      if (digest < kept.size() || code == background_code || !needs_digests)
+        return Choice{code, *set, digest, i};
     }
     return std::nullopt;
   };

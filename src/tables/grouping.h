@@ -19,6 +19,7 @@
 
 #include "base/bytes.h"
 #include "grid/patch.h"
+#include "grid/reclass.h"
 
 namespace patchcensus::tables {
 
@@ -76,11 +77,14 @@ struct Grouping {
   bool operator==(const Grouping&) const = default;
 };
 
-// One for each of a job's classes, from any of the groupings that are `usable`. Nothing if a set or
-// the digest for its code is lacking.
+// The code that a job gives to each of these classes.
+[[nodiscard]] std::vector<Code> codes_of(const Reclass& reclass, std::span<const Code> classes);
+
+// One for each of a job's classes, from any of the groupings, or from those that are `usable` if
+// that is set. Nothing if a set is lacking, or the digest for its code.
 [[nodiscard]] std::optional<std::vector<Choice>> choose_entries(
     std::span<const Grouping> groupings, std::span<const Code> code_of_class, Connectivity rule,
-    const std::function<bool(size_t grouping)>& usable);
+    const std::function<bool(size_t grouping)>& usable, bool needs_digests = true);
 
 // Whether a landscape is large enough for a table of every set, whose bytes are then at most about
 // those of its cells.

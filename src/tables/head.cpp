@@ -22,8 +22,14 @@ std::string units_of(const SizeMetrics& metrics) {
 std::string Head::name_of(size_t landscape, size_t grouping, const Rect& rect) const {
   const std::string of = landscape == 0 ? "whole" : fmt::format("region-{}", landscape);
   if (rect == landscapes[landscape].box) return fmt::format("{}-{}", of, grouping);
-  return fmt::format("{}-{}-{}-{}-{}x{}", landscape == 0 ? "square" : "scratch-" + of, grouping,
-                     rect.col, rect.row, rect.cols, rect.rows);
+  return fmt::format("{}-{}-{}-{}-{}x{}", "scratch-" + of, grouping, rect.col, rect.row, rect.cols,
+                     rect.rows);
+}
+
+std::string Head::name_of(Networks kind, size_t grouping, const Rect& rect) {
+  constexpr std::array names{"sizes", "scratch-packs", "scratch-outside"};
+  return fmt::format("{}-{}-{}-{}-{}x{}", names[static_cast<size_t>(kind)], grouping, rect.col,
+                     rect.row, rect.cols, rect.rows);
 }
 
 uint64_t Head::seed_of(size_t landscape, size_t grouping, const Rect& rect) const {
@@ -66,6 +72,8 @@ std::string encode(const Head& head) {
     out.text(landscape.outline);
     for (const TableLayout& layout : landscape.layouts) out.fixed(layout);
   }
+  out.number(head.pack_side);
+  for (const bool has : head.has_whole_sizes) out.number(has ? 1 : 0);
   return seal(head_tag, out.take());
 }
 
@@ -83,6 +91,9 @@ std::optional<Head> decode_head(std::string_view bytes, const PackedMap& map) {
     for (size_t i = 0; i < head.groupings.size() && in.ok(); ++i)
       landscape.layouts.push_back(in.fixed<TableLayout>());
   }
+  head.pack_side = static_cast<int64_t>(in.number_up_to(pack_side));
+  for (size_t i = 0; i < head.groupings.size(); ++i)
+    head.has_whole_sizes.push_back(in.number() != 0);
   const bool is_whole = in.finished() && head.square_side > 0 && !head.landscapes.empty();
   return is_whole ? std::optional(std::move(head)) : std::nullopt;
 }

@@ -14,54 +14,124 @@ void move_to_end(std::vector<Item>&& from, std::vector<Item>& to) {
   from = std::vector<Item>();
 }
 
-// Files the hubs that the seam joins only if their groups are merged, or only at a corner. Those of
-// `second` are numbered from `offset` on.
-void link_across(const Summary& first, const Summary& second, uint32_t offset, const Frame& frame,
-                 Network& both) {
-  const bool upright = first.rect.row == second.rect.row;
-  const auto mask_of = [&](uint32_t a, uint32_t b) -> Mask {
-    if (a == no_patch || b == no_patch) return 0;
-    return bit_of(first.open[a].code) | bit_of(second.open[b].code);
+using Rims = std::array<Rim, 4>;
+
+// Returns the rims of `more`, with its hubs' new numbers.
+Rims append(Network more, Network& all) {
+  const auto offset = static_cast<uint32_t>(all.gains.size());
+  all.hubs.open.insert(all.hubs.open.end(), more.hubs.open.begin(), more.hubs.open.end());
+  std::ranges::move(more.gains, std::back_inserter(all.gains));
+  for (const HubLink& link : more.links)
+    all.links.push_back({link.in, offset + link.a, offset + link.b});
+  for (Rim& rim : more.hubs.rims) {
+    for (RimRun& run : rim) run.patch += run.patch == no_patch ? 0 : offset;
+  }
+  return std::move(more.hubs.rims);
+}
+
+// Links the hubs that face each other across a seam, which is upright or else lies above `row`.
+void link_across(const Rim& near, const Rim& far, bool upright, int64_t row, const Frame& frame,
+                 Network& all, Findings& findings) {
+  const auto group_of = [&](uint32_t hub) {
+    return hub == no_patch ? no_data : all.hubs.open[hub].code;
   };
-  int64_t row = second.rect.row;
+  const auto link = [&](uint32_t a, uint32_t b, Mask rule) -> Mask {
+    if (a == no_patch || b == no_patch) return 0;
+    const Mask in = bit_of(group_of(a)) | bit_of(group_of(b)) | rule;
+    return all.links.emplace_back(HubLink{in, a, b}).in;
+  };
   const auto along = [&](uint32_t a, uint32_t b, uint64_t faces) {
-    if (const Mask in = mask_of(a, b); std::popcount(in) == 2) {
-      const Term counted_twice{
-          in, 0, 2 * faces, upright ? 2 * faces : 0, 0, 2 * frame.length(row, faces, upright)};
-      both.gains[a].terms.push_back(counted_twice.negated());
-      both.links.push_back({in, a, offset + b});
+    const Uint128 length = frame.length(row, faces, upright);
+    findings.add_edge(group_of(a), group_of(b), faces, upright, length);
+    const Term counted_twice{link(a, b, 0), 0, 2 * faces, upright ? 2 * faces : 0, 0, 2 * length};
+    if (std::has_single_bit(counted_twice.in)) {
+      counted_twice.negated().add_to(all.hubs.open[a]);
+    } else if (counted_twice.in != 0) {
+      all.gains[a].terms.push_back(counted_twice.negated());
     }
     if (upright) row += static_cast<int64_t>(faces);
   };
-  const auto touch = [&](uint32_t a, uint32_t b) {
-    if (const Mask in = mask_of(a, b); in != 0)
-      both.links.push_back({static_cast<Mask>(in | corners), a, offset + b});
-  };
-  walk_seam(first.rims[upright ? east : south], second.rims[upright ? west : north], along,
-            [&](uint32_t a, uint32_t b, uint32_t next_a, uint32_t next_b) {
-              touch(a, next_b);
-              touch(next_a, b);
-            });
+  walk_seam(near, far, along, [&](uint32_t a, uint32_t b, uint32_t next_a, uint32_t next_b) {
+    link(a, next_b, corners);
+    link(next_a, b, corners);
+  });
 }
 
-// A 4-way merge unites the hubs of one group. Those that it would close stay hubs.
-Network with_hubs_merged(Network pieces, const Frame& frame, Findings& findings,
-                         const auto& merge_hubs) {
-  Frame four_way = frame;
-  four_way.rule = Connectivity::four;
-  Findings own;
-  Joined joined = merge_hubs(four_way, own);
-  findings.edges.insert(findings.edges.end(), own.edges.begin(), own.edges.end());
-  Network both{.hubs = std::move(joined.summary), .links = std::move(pieces.links)};
-  both.hubs.open.insert(both.hubs.open.end(), own.closed.begin(), own.closed.end());
-  both.gains.resize(both.hubs.open.size());
-  const std::vector<uint32_t>& hub_of = joined.patch_of_piece;
-  for (size_t piece = 0; piece < pieces.gains.size(); ++piece) {
-    move_to_end(std::move(pieces.gains[piece].terms), both.gains[hub_of[piece]].terms);
-    move_to_end(std::move(pieces.gains[piece].firsts), both.gains[hub_of[piece]].firsts);
+// Fills `both`, whose hubs are not yet united, and returns the rims of each half.
+std::array<Rims, 2> put_side_by_side(Network first, Network second, const Frame& frame,
+                                     Network& both, Findings& findings) {
+  const Rect a = first.hubs.rect;
+  const Rect b = second.hubs.rect;
+  const Side near = a.row == b.row ? east : south;
+  const Side far = near == east ? west : north;
+  both.hubs.rect = {a.col, a.row, b.end_col() - a.col, b.end_row() - a.row};
+  std::array<Rims, 2> rims{append(std::move(first), both), append(std::move(second), both)};
+  link_across(rims[0][near], rims[1][far], near == east, b.row, frame, both, findings);
+  for (const Side side : all_sides) {
+    Rim& rim = both.hubs.rims[side];
+    if (side != near) rim = rims[0][side];
+    if (side != far) rim.insert(rim.end(), rims[1][side].begin(), rims[1][side].end());
   }
-  for (HubLink& link : both.links) link = {link.in, hub_of[link.a], hub_of[link.b]};
-  return both;
+  return rims;
+}
+
+// Makes one hub of those that are linked in every job.
+Network united(Network pieces) {
+  DisjointSets sets;
+  sets.reset(pieces.gains.size());
+  for (const HubLink& link : pieces.links) {
+    if (std::has_single_bit(link.in)) sets.unite(link.a, link.b);
+  }
+  Network all{.hubs = {pieces.hubs.rect}};
+  std::vector<uint32_t> hub_of(pieces.gains.size());
+  for (uint32_t piece = 0; piece < hub_of.size(); ++piece) {
+    if (sets.parent(piece) == piece) {
+      hub_of[piece] = static_cast<uint32_t>(all.gains.size());
+      all.hubs.open.push_back(pieces.hubs.open[piece]);
+      all.gains.push_back(std::move(pieces.gains[piece]));
+      continue;
+    }
+    const uint32_t hub = hub_of[piece] = hub_of[sets.parent(piece)];
+    add_piece(pieces.hubs.open[piece], all.hubs.open[hub]);
+    move_to_end(std::move(pieces.gains[piece].terms), all.gains[hub].terms);
+    move_to_end(std::move(pieces.gains[piece].firsts), all.gains[hub].firsts);
+  }
+  all.links = std::move(pieces.links);
+  for (HubLink& link : all.links) link = {link.in, hub_of[link.a], hub_of[link.b]};
+  std::erase_if(all.links, [](const HubLink& link) { return link.a == link.b; });
+  for (const Side side : all_sides) {
+    for (const auto [length, piece] : pieces.hubs.rims[side])
+      extend(all.hubs.rims[side], {length, piece == no_patch ? no_patch : hub_of[piece]});
+  }
+  return all;
+}
+
+// The hubs on its rim, which add nothing to any patch. Each keeps its sizes and loses them by a
+// term, since hubs take their turns by their perimeters.
+Network bare_rim_of(const Network& inside) {
+  Network rim{.hubs = inside.hubs};
+  Findings others;
+  close_enclosed_patches(rim.hubs, others);
+  for (const Patch& hub : rim.hubs.open)
+    rim.gains.push_back({{Term::of(bit_of(hub.code), hub).negated()}});
+  return rim;
+}
+
+// Links each hub on the rim of `all` to the one that stands for it in `outside`.
+void lay_over(Network outside, Network& all) {
+  const Rims rims = append(std::move(outside), all);
+  const auto same = [&](uint32_t own, uint32_t other, uint32_t /*faces*/) {
+    if (own != no_patch) all.links.push_back({bit_of(all.hubs.open[own].code), own, other});
+  };
+  for (const Side side : all_sides) {
+    if (!rims[side].empty()) walk_seam(all.hubs.rims[side], rims[side], same, [](auto...) {});
+  }
+}
+
+Network folded(Network pieces) {
+  Network all = united(std::move(pieces));
+  fold_away(all, nullptr);
+  return all;
 }
 
 }  // namespace
@@ -74,24 +144,48 @@ uint64_t Network::memory_bytes() const {
 }
 
 Network join(Network first, Network second, const Frame& frame, Findings& findings) {
-  const auto offset = static_cast<uint32_t>(first.gains.size());
-  Network pieces{.gains = std::move(first.gains), .links = std::move(first.links)};
-  std::ranges::move(second.gains, std::back_inserter(pieces.gains));
-  for (const HubLink& link : second.links)
-    pieces.links.push_back({link.in, offset + link.a, offset + link.b});
-  link_across(first.hubs, second.hubs, offset, frame, pieces);
-  return with_hubs_merged(std::move(pieces), frame, findings, [&](const Frame& of, Findings& own) {
-    return join_pieces(first.hubs, second.hubs, of, own);
-  });
+  Network both;
+  put_side_by_side(std::move(first), std::move(second), frame, both, findings);
+  return united(std::move(both));
 }
 
 Network join_round_the_earth(Network whole, const Frame& frame, Findings& findings) {
   if (!frame.wraps) return whole;
-  const Summary hubs = std::exchange(whole.hubs, {});
-  link_across(hubs, hubs, 0, frame, whole);
-  return with_hubs_merged(std::move(whole), frame, findings, [&](const Frame& of, Findings& own) {
-    return join_antimeridian(hubs, of, own);
-  });
+  const Rims rims = std::exchange(whole.hubs.rims, {});
+  link_across(rims[east], rims[west], true, frame.bounds.row, frame, whole, findings);
+  return united(std::move(whole));
+}
+
+Network outside_of_landscape(const Network& inside, const Frame& frame) {
+  Network outside = bare_rim_of(inside);
+  const Rims& rims = outside.hubs.rims;
+  Findings unused;
+  link_across(rims[east], rims[west], true, frame.bounds.row, frame, outside, unused);
+  return folded(std::move(outside));
+}
+
+Network outside_of_half(const Network& first, const Network& second, size_t half,
+                        const Network& outside_of_both, const Frame& frame) {
+  Network all;
+  Findings unused;
+  auto rims = put_side_by_side(half == 0 ? bare_rim_of(first) : first,
+                               half == 1 ? bare_rim_of(second) : second, frame, all, unused);
+  lay_over(outside_of_both, all);
+  all.hubs.rect = (half == 0 ? first : second).hubs.rect;
+  all.hubs.rims = std::move(rims[half]);
+  return folded(std::move(all));
+}
+
+Network with_outside(Network inside, const Network& outside) {
+  lay_over(outside, inside);
+  Network all = folded(std::move(inside));
+  for (size_t hub = 0; hub < all.gains.size(); ++hub) {
+    std::erase_if(all.gains[hub].terms, [&](const Term& term) {
+      if (std::has_single_bit(term.in)) term.add_to(all.hubs.open[hub]);
+      return std::has_single_bit(term.in);
+    });
+  }
+  return all;
 }
 
 Summary summary_of(const Network& network, std::span<const Code> code_of_group, const Frame& frame,

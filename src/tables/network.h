@@ -92,6 +92,15 @@ using FateSink = std::function<void(Mask in, Mask out, const Patch& patch)>;
 // removes. Without a sink, it does not work out what becomes of them.
 void fold_away(Network& network, const FateSink& closed);
 
+// The *outside* of a rectangle is a network on the same rim, which stands for all the rest of the
+// landscape. The first of these requires that the landscape wraps. `half` is 0 or 1.
+[[nodiscard]] Network outside_of_landscape(const Network& inside, const Frame& frame);
+[[nodiscard]] Network outside_of_half(const Network& first, const Network& second, size_t half,
+                                      const Network& outside_of_both, const Frame& frame);
+
+// The open patches of its summary are whole.
+[[nodiscard]] Network with_outside(Network inside, const Network& outside);
+
 // The summary that labeling the cells would give, where no group is in two of the job's classes.
 // The patches that it closes go to the findings, with the edges on rims that are no seams.
 [[nodiscard]] Summary summary_of(const Network& network, std::span<const Code> code_of_group,

@@ -1,6 +1,7 @@
 #include "tables/reader.h"
 
 #include "base/trace.h"
+#include "label/label_tile.h"
 #include "store/read_through.h"
 
 namespace patchcensus::tables {
@@ -10,6 +11,11 @@ namespace {
 void note_failure(const Error& error, const std::string& folder) {
   if (error.problem == Problem::not_found || error.problem == Problem::damaged)
     note_bad_derived(folder);
+}
+
+auto read_sealed(Store& store, std::span<const StoreRange> objects) {
+  return read_through(store, objects,
+                      [](size_t, std::string_view bytes) { return is_intact(bytes); });
 }
 
 }  // namespace
@@ -57,17 +63,13 @@ std::optional<StoredTables> StoredTables::open(Store& store, std::span<const Der
                                                Connectivity rule) {
   const auto own = std::ranges::find(derived, tables_kind, &Derived::kind);
   if (own == derived.end()) return std::nullopt;
-  const auto bytes = std::move(
-      read_through(store, {{{own->folder + derived_head}}}, [](size_t, std::string_view head) {
-        return is_intact(head);
-      }).front());
+  const auto bytes = std::move(read_sealed(store, {{{own->folder + derived_head}}}).front());
   if (!bytes) note_failure(bytes.error(), own->folder);
   auto head = bytes ? decode_head(*bytes, map) : std::nullopt;
   if (bytes && !head) note_bad_derived(own->folder);
   if (!head || head->groupings.empty()) return std::nullopt;
   StoredTables tables(store, own->folder, map, std::move(*head));
-  for (const Code code : map.manifest().classes)
-    tables.code_of_class_.push_back(reclassed(reclass, code));
+  tables.code_of_class_ = codes_of(reclass, map.manifest().classes);
   tables.rule_ = rule;
   return tables;
 }
@@ -120,6 +122,95 @@ std::vector<std::optional<LandscapeTotals>> StoredTables::totals_of(
     if (totals[i]) note_route(map_->folder(), tables_kind);
   }
   return totals;
+}
+
+std::map<size_t, std::vector<Code>> StoredTables::legends_for_sizes() const {
+  const auto has_them = [&](size_t grouping) { return head_.has_whole_sizes[grouping]; };
+  const auto choices = choose_entries(head_.groupings, code_of_class_, rule_, has_them, false);
+  std::map<size_t, std::vector<Code>> legends;
+  for (const Choice& choice : choices.value_or(std::vector<Choice>())) {
+    const Grouping& grouping = head_.groupings[choice.grouping];
+    std::vector<Code>& codes =
+        legends.try_emplace(choice.grouping, grouping.size(), no_data).first->second;
+    for (size_t i = 0; i < code_of_class_.size(); ++i) {
+      if (code_of_class_[i] == choice.code) codes[grouping.group_of_class[i]] = choice.code;
+    }
+  }
+  return legends;
+}
+
+std::vector<StoredTables::SizesRead> StoredTables::list_sizes(
+    std::span<const Rect> packs, std::vector<StoreRange>& ranges) const {
+  const auto legends = legends_for_sizes();
+  std::vector<SizesRead> reads;
+  for (const Rect& pack : packs) {
+    const auto code = map_->uniform_code(pack);
+    if (code == no_data) continue;
+    Rect stored = pack;
+    for (int level = 0; code && level < head_.levels; ++level) {
+      const Shape step{head_.side_of(level), head_.side_of(level)};
+      const Rect square = intersect(tile_at(pack.col, pack.row, step), map_->info().rect());
+      if (!map_->uniform_code(square)) break;
+      stored = square;
+    }
+    for (const auto& [grouping, codes] : legends) {
+      reads.push_back({pack, stored, grouping});
+      ranges.push_back({folder_ + Head::name_of(Networks::whole_sizes, grouping, stored)});
+    }
+  }
+  return reads;
+}
+
+std::vector<Summary> StoredTables::wholes_on_rims(std::span<const Rect> packs,
+                                                  const Frame& frame) const {
+  std::vector<StoreRange> ranges;
+  const std::vector<SizesRead> reads = list_sizes(packs, ranges);
+  const auto legends = legends_for_sizes();
+  const auto objects = read_sealed(*store_, ranges);
+  std::vector<Summary> all;
+  for (size_t i = 0; i < reads.size(); ++i) {
+    const auto& [pack, stored, grouping] = reads[i];
+    if (!objects[i]) {
+      note_failure(objects[i].error(), folder_);
+      continue;
+    }
+    const auto networks = decode_networks(*objects[i], frame.bounds, head_.groupings[grouping],
+                                          head_.seed_of(Networks::whole_sizes, grouping, stored));
+    if (!networks || networks->empty()) {
+      note_bad_derived(folder_);
+      continue;
+    }
+    Findings unused;
+    Summary wholes = summary_of(networks->front(), legends.at(grouping), frame, unused);
+    if (wholes.open.empty()) continue;
+    if (stored != pack)
+      wholes = {pack, {wholes.open[0]}, label_uniform(0, pack, frame, unused).rims};
+    all.push_back(std::move(wholes));
+    note_route(map_->folder(), tables_kind);
+  }
+  return all;
+}
+
+void StoredTables::fetch_wholes_ahead(Store& store,
+                                      std::span<const std::shared_ptr<const PackedMap>> maps,
+                                      std::span<const std::vector<Derived>> derived,
+                                      const Reclass& reclass, Connectivity rule,
+                                      std::span<const Rect> packs) {
+  std::vector<StoreRange> ranges;
+  for (const std::vector<Derived>& of_map : derived) {
+    const auto own = std::ranges::find(of_map, tables_kind, &Derived::kind);
+    if (own != of_map.end()) ranges.push_back({own->folder + derived_head});
+  }
+  // After an outage, each head would be waited for once more.
+  if (!std::ranges::all_of(read_sealed(store, ranges),
+                           [](const auto& head) { return head.has_value(); }))
+    return;
+  ranges.clear();
+  for (size_t i = 0; i < maps.size(); ++i) {
+    const auto tables = maps[i] ? open(store, derived[i], *maps[i], reclass, rule) : std::nullopt;
+    if (tables) tables->list_sizes(packs, ranges);
+  }
+  read_sealed(store, ranges);
 }
 
 }  // namespace patchcensus::tables

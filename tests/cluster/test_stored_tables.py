@@ -88,6 +88,12 @@ def test_the_large_regions_of_a_declared_set_come_from_tables_beside_the_small(c
     assert run["reused_cells"] > len(YEARS) * (30_000_000 if picked else 60_000_000)
 
 
+@pytest.mark.parametrize("region", ["park", "east"])
+def test_mesh_across_borders_takes_whole_sizes_from_the_tables(cluster, region):
+    words = ["--region-set", "states", "--region", region, "--metrics", "mesh_cbc", "--reclass", "20=60,30=60"]
+    assert is_from_tables(cluster, "land_*", *words)
+
+
 @pytest.mark.parametrize("words", [
     ["--reclass", "10=4321"],
     ["--window", "1,0,16499,4100"],

@@ -4,6 +4,7 @@
 #include "analyses/kept_tree.h"
 #include "analyses/regions/across_borders.h"
 #include "analyses/regions/region_attachments.h"
+#include "analyses/tables/stored_sizes.h"
 #include "base/memory_meter.h"
 #include "census/absent_classes.h"
 #include "census/landmarks.h"
@@ -106,12 +107,15 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   }
   void credit_when_whole(const WholeSums& sums) { summarizer_.credit_when_whole(sums); }
 
+  bool has_stored_sizes = false;
+
  private:
   // A query in parts has been given its sums, and a whole one finds them all at its first leaf.
   Result<> credit_sums(const Rect& rect, std::span<const PlacedPolygon> near) {
     const auto& abandoned = output_.hooks().abandoned;
-    if (!inputs_.is_query) {
-      TRY_ASSIGN(auto sums, sum_across_borders(inputs_, rect, near, abandoned));
+    if (has_stored_sizes || !inputs_.is_query) {
+      const auto sum = has_stored_sizes ? tables::sum_by_stored_sizes : sum_across_borders;
+      TRY_ASSIGN(auto sums, sum(inputs_, rect, near, abandoned));
       summarizer_.credit(std::move(sums));
     } else if (inputs_.is_local && !sums_) {
       TRY_ASSIGN(sums_,
@@ -142,7 +146,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
         set_(*inputs_.regions),
         medians_(std::move(medians)),
         sums_(std::move(sums)),
-        from_tables_(std::move(stored.answered)) {}
+        from_tables_(std::move(stored.answered)),
+        has_stored_sizes_(stored.has_whole_sizes) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     if (is_answered()) return tables::idle_work_area(bounds());
@@ -228,6 +233,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   std::unique_ptr<Reducer<RegionAnswer>> make_reducer(LeafWatch& watch) const override {
     auto reducer = std::make_unique<RegionReducer>(inputs_, medians_, watch);
     reducer->credit_when_whole(sums_);
+    reducer->has_stored_sizes = has_stored_sizes_;
     return reducer;
   }
 
@@ -274,6 +280,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   std::optional<MedianPass> medians_;
   WholeSums sums_;
   std::vector<Unsettled> from_tables_;
+  bool has_stored_sizes_;
   mutable std::optional<Json> document_;  // A root makes it while the parts run.
 };
 

@@ -4,6 +4,7 @@
 // another follows it through a wider rectangle, and reads only the rims of that patch's class.
 #include "analyses/census/census_workload.h"
 #include "analyses/regions/across_borders.h"
+#include "analyses/tables/stored_sizes.h"
 #include "base/shortcuts.h"
 #include "census/landmarks.h"
 #include "grid/grid_bytes.h"
@@ -13,7 +14,7 @@ namespace patchcensus {
 namespace {
 
 // Begins what an order carries. A Weighing follows, or the sums.
-enum class Step : uint8_t { weighing, regions };
+enum class Step : uint8_t { weighing, regions, stored_sizes };
 
 // Each pass is three times as wide as the last, but reaches at least so many cells further. If that
 // is over a fifth of the landscape, it takes all.
@@ -229,6 +230,12 @@ std::string asking_for_landmarks(const Rect& landscape, const Rect& focus) {
 
 Result<std::shared_ptr<const LocalWorkload>> pass_of_query_across_borders(
     Inputs inputs, std::string_view carried) {
+  const std::string by_stored_sizes(1, static_cast<char>(Step::stored_sizes));
+  if (carried == by_stored_sizes)
+    return regions_pass(std::move(inputs), {}, {}, {.has_whole_sizes = true});
+  if (carried.empty() && inputs.is_root && tables::has_stored_sizes(inputs))
+    return tables::idle_pass(inputs.bounds(),
+                             [=] { return Outcome{.next_pass = by_stored_sizes}; });
   Reader in(carried);
   std::shared_ptr<const LocalWorkload> pass;
   if (carried.empty()) {

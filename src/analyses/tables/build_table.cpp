@@ -31,7 +31,11 @@ class UnitBuilder {
   }
 
   Result<std::string> from_cells() {
-    if (unit_.landscape == 0) return finish(of_cells(map_, unit_.rect));
+    if (unit_.landscape == 0) {
+      Piece piece = of_cells(map_, unit_.rect);
+      if (piece) TRY(store_packs());
+      return finish(std::move(piece));
+    }
     const patchcensus::Mask mask = mask_of(unit_.rect);
     if (unit_.rect == head_.landscapes[unit_.landscape].box) {
       folder_.count_cells_inside(mask.cells_in(unit_.rect));
@@ -73,9 +77,19 @@ class UnitBuilder {
     };
     const auto pack = [&](const Rect& part) -> Piece {
       TRY(source.read(part, of_pack));
-      return put_together(part, tile_side_, tile, &source);
+      Piece piece = put_together(part, tile_side_, tile, &source);
+      if (piece && unit_.landscape == 0) packs_.push_back(piece->network);
+      return piece;
     };
-    return put_together(rect, pack_side, pack, &source);
+    return put_together(rect, head_.pack_side, pack, &source);
+  }
+
+  // For build_sizes.
+  Result<> store_packs() {
+    const uint64_t seed = head_.seed_of(Networks::of_packs, unit_.grouping, unit_.rect);
+    return inputs_.store->put(
+        inputs_.folder + Head::name_of(Networks::of_packs, unit_.grouping, unit_.rect),
+        encode_networks(std::exchange(packs_, {}), map_.info().rect(), seed));
   }
 
   [[nodiscard]] patchcensus::Mask mask_of(const Rect& rect) const {
@@ -122,6 +136,7 @@ class UnitBuilder {
   const Unit& unit_;
   const LeafWatch& watch_;
   Folder folder_;
+  std::vector<Network> packs_;
 };
 
 }  // namespace

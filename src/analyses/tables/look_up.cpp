@@ -2,6 +2,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/tables/large_regions.h"
+#include "analyses/tables/stored_sizes.h"
 #include "analyses/tables/table_plan.h"
 #include "base/shortcuts.h"
 #include "census/measured_map.h"
@@ -19,12 +20,6 @@ constexpr auto options_that_tables_know = std::to_array<std::string_view>(
      "region_field", "region_set", "invalid",  //
      "metrics", "count_boundary", "contrast", "max_classes", "convention", "map_units"});
 
-// The source vouches that the cells of `rect` are the map's own.
-bool has_own_cells(const Inputs& inputs, const Rect& rect) {
-  const Origin origin = inputs.map->index()->origin_of(rect);
-  return origin.map == inputs.map->imported() && !origin.is_cut;
-}
-
 std::optional<StoredTables> tables_for(const Inputs& inputs) {
   const PackedMap& map = *inputs.map->imported();
   if (!measure_alike(inputs.job.size_metrics(inputs.map->info()), metrics_of_tables(map.info())))
@@ -38,15 +33,15 @@ bool may_look_up(const Inputs& inputs) {
          inputs.map->index() != nullptr && !inputs.sinks.patches && suits_tables(inputs.job);
 }
 
-class AnsweredCensus final : public LocalWorkload {
+class IdlePass final : public LocalWorkload {
  public:
-  AnsweredCensus(Inputs inputs, Totals totals)
-      : inputs_(std::move(inputs)), totals_(std::move(totals)) {}
+  IdlePass(const Rect& bounds, std::function<Result<Outcome>()> conclude)
+      : bounds_(bounds), conclude_(std::move(conclude)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
-    return idle_work_area(inputs_.bounds());
+    return idle_work_area(bounds_);
   }
-  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return {inputs_.bounds()}; }
+  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override { return {bounds_}; }
   Result<Product> run_leaf(const Rect& /*rect*/, LeafWatch& /*watch*/) const override {
     return Product();
   }
@@ -54,18 +49,14 @@ class AnsweredCensus final : public LocalWorkload {
                           const std::vector<std::string>& /*answers*/) const override {
     return Product();
   }
-  Result<Outcome> conclude(const std::string& /*answer*/) const override {
-    Outcome outcome;
-    TRY_ASSIGN(outcome.document, document_of_census(inputs_, inputs_.job, totals_));
-    return outcome;
-  }
+  Result<Outcome> conclude(const std::string& /*answer*/) const override { return conclude_(); }
   Result<Outcome> run_locally(int /*threads*/, LeafWatch& /*watch*/) const override {
-    return conclude("");
+    return conclude_();
   }
 
  private:
-  Inputs inputs_;
-  Totals totals_;
+  Rect bounds_;
+  std::function<Result<Outcome>()> conclude_;
 };
 
 // Requires: `set` holds all of its regions.
@@ -86,16 +77,28 @@ RegionSet without_polygons_of(const RegionSet& set, std::span<const Unsettled> a
 
 }  // namespace
 
-bool suits_tables(const Job& job) {
-  const auto is_known = [](const auto& option) {
-    return std::ranges::count(options_that_tables_know, option.key()) > 0;
+bool has_only_known_options(const Job& job, std::initializer_list<std::string_view> more) {
+  const auto is_known = [&](const auto& option) {
+    return std::ranges::count(options_that_tables_know, option.key()) +
+               std::ranges::count(more, option.key()) >
+           0;
   };
   const auto options = job.request.items();
   return analysis_of(job).name == census_kind &&
-         std::all_of(options.begin(), options.end(), is_known) && job.uses_index() &&
-         job.measures.items.empty() && !job.measures.has_two_passes() && !job.has_tables() &&
-         job.median_variables().empty() && !job.crosses_borders() &&
-         job.reclass_on_reading.empty() && job.metric_options.convention == Convention::fragstats;
+         std::all_of(options.begin(), options.end(), is_known);
+}
+
+bool has_own_cells(const Inputs& inputs, const Rect& rect) {
+  const MapIndex* const index = inputs.map->index();
+  const Origin origin = index != nullptr ? index->origin_of(rect) : Origin();
+  return origin.map != nullptr && origin.map == inputs.map->imported() && !origin.is_cut;
+}
+
+bool suits_tables(const Job& job) {
+  return has_only_known_options(job) && job.uses_index() && job.measures.items.empty() &&
+         !job.measures.has_two_passes() && !job.has_tables() && job.median_variables().empty() &&
+         !job.crosses_borders() && job.reclass_on_reading.empty() &&
+         job.metric_options.convention == Convention::fragstats;
 }
 
 Expected expected_of_tables(const Job& job, const MapInfo& map, std::span<const Code> classes,
@@ -103,12 +106,8 @@ Expected expected_of_tables(const Job& job, const MapInfo& map, std::span<const 
   if (job.frame(map).bounds != map.rect() ||
       !measure_alike(job.size_metrics(as_measured_by(job, map)), metrics_of_tables(map)))
     return {};
-  Json legends = Json::array();
-  for (const std::string& each : declared) legends.push_back(Json::parse(each, nullptr, false));
-  const auto groupings = groupings_for(map, classes, legends, map.rect().cell_count());
-  std::vector<Code> codes;
-  for (const Code code : classes) codes.push_back(reclassed(job.reclass, code));
-  if (!choose_entries(groupings, codes, job.connectivity, [](size_t) { return true; })) return {};
+  const auto groupings = groupings_for(map, classes, declared);
+  if (!choose_entries(groupings, codes_of(job.reclass, classes), job.connectivity, {})) return {};
   if (regions == nullptr) return {1, 1};
   Expected expected;
   double cells = 0;
@@ -130,10 +129,15 @@ PassPointer look_up_whole_map(const Inputs& inputs) {
   if (!found) return nullptr;
   note_taken(Shortcut::table_of_whole_map);
   count_reused_cells(whole.cell_count());
-  return std::make_shared<AnsweredCensus>(inputs, std::move(found->totals));
+  return idle_pass(whole, [inputs, totals = std::move(found->totals)]() -> Result<Outcome> {
+    Outcome outcome;
+    TRY_ASSIGN(outcome.document, document_of_census(inputs, inputs.job, totals));
+    return outcome;
+  });
 }
 
 AnsweredRegions look_up_regions(const Inputs& inputs) {
+  if (inputs.is_local && has_stored_sizes(inputs)) return {.has_whole_sizes = true};
   if (!may_look_up(inputs)) return {};
   const RegionSet& set = *inputs.regions;
   auto candidates = regions_with_polygons(set);
@@ -163,6 +167,10 @@ AnsweredRegions look_up_regions(const Inputs& inputs) {
   if (answered.empty()) return {};
   auto rest = std::make_shared<const RegionSet>(without_polygons_of(set, answered));
   return {std::move(answered), std::move(rest)};
+}
+
+PassPointer idle_pass(const Rect& bounds, std::function<Result<Outcome>()> conclude) {
+  return std::make_shared<IdlePass>(bounds, std::move(conclude));
 }
 
 WorkArea idle_work_area(const Rect& bounds) {

@@ -6,6 +6,13 @@
 
 namespace patchcensus::tables {
 
+// Whether each of the job's options is one that tables are known to serve, or one of `more`.
+[[nodiscard]] bool has_only_known_options(const Job& job,
+                                          std::initializer_list<std::string_view> more = {});
+
+// Whether the source vouches that the cells of `rect` are an imported map's own.
+[[nodiscard]] bool has_own_cells(const Inputs& inputs, const Rect& rect);
+
 // Whether the job wants no more of its patches than a table holds.
 [[nodiscard]] bool suits_tables(const Job& job);
 
@@ -31,9 +38,14 @@ struct AnsweredRegions {
   // The job's regions without the polygons of those, so that no task comes across them. Null if
   // none was answered.
   std::shared_ptr<const RegionSet> rest;
+
+  bool has_whole_sizes = false;  // If so, its leaves use sum_by_stored_sizes.
 };
 
 [[nodiscard]] AnsweredRegions look_up_regions(const Inputs& inputs);
+
+// A pass that only concludes.
+[[nodiscard]] PassPointer idle_pass(const Rect& bounds, std::function<Result<Outcome>()> conclude);
 
 // One part, which its lead does itself.
 [[nodiscard]] WorkArea idle_work_area(const Rect& bounds);

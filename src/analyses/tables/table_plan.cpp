@@ -40,10 +40,16 @@ std::vector<Grouping> groupings_for(const MapInfo& map, std::span<const Code> cl
   for (const Json& each : declared) {
     auto job = read_job(each);
     if (!job || !fit_job(*job, {&map, 1})) continue;
-    std::vector<Code>& codes = legends.emplace_back();
-    for (const Code code : classes) codes.push_back(reclassed(job->reclass, code));
+    legends.push_back(codes_of(job->reclass, classes));
   }
   return choose_groupings(classes, legends, cells);
+}
+
+std::vector<Grouping> groupings_for(const MapInfo& map, std::span<const Code> classes,
+                                    std::span<const std::string> declared) {
+  Json legends = Json::array();
+  for (const std::string& each : declared) legends.push_back(Json::parse(each, nullptr, false));
+  return groupings_for(map, classes, legends, map.rect().cell_count());
 }
 
 int TablePlan::levels_under(const Rect& box) const {
@@ -71,6 +77,7 @@ Result<TablePlan> plan_tables(const IndexInputs& inputs, const BuildSettings& se
   TablePlan plan{.head = {key_of(map), settings.square_side}, .regions = {{}}};
   Head& head = plan.head;
   head.landscapes = {{whole}};
+  head.pack_side = std::min(settings.pack_side, settings.square_side);
   const uint64_t cells = settings.takes_any_size ? UINT64_MAX : whole.cell_count();
   head.groupings = groupings_for(map.info(), map.manifest().classes,
                                  inputs.request.value("legends", Json::array()), cells);

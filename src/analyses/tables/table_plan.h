@@ -16,6 +16,7 @@ struct BuildSettings {
   int64_t square_side = least_square_side;
   int64_t tile_side = 1024;  // So many cells are folded at once.
   bool takes_any_size = false;
+  int64_t pack_side = patchcensus::pack_side;
 };
 
 struct Unit {
@@ -45,6 +46,10 @@ struct TablePlan {
 // Those of a map with so many cells. `declared` are as in IndexInputs::request.
 [[nodiscard]] std::vector<Grouping> groupings_for(const MapInfo& map, std::span<const Code> classes,
                                                   const Json& declared, uint64_t cells);
+
+// The same from a map's record.
+[[nodiscard]] std::vector<Grouping> groupings_for(const MapInfo& map, std::span<const Code> classes,
+                                                  std::span<const std::string> declared);
 
 [[nodiscard]] Result<TablePlan> plan_tables(const IndexInputs& inputs,
                                             const BuildSettings& settings);

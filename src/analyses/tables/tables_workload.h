@@ -1,5 +1,5 @@
-// The passes that build a map's tables: one for each level of squares, and one for the landscapes,
-// which ends by writing the head.
+// The passes that build a map's tables. They go up the levels of squares to the landscapes, and
+// then down again for the whole sizes. The last one writes the head.
 #pragma once
 
 #include "analyses/tables/table_plan.h"

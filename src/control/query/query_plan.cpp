@@ -5,6 +5,7 @@
 #include "analyses/regions/across_borders.h"
 #include "analyses/request_tail.h"
 #include "analyses/tables/look_up.h"
+#include "analyses/tables/stored_sizes.h"
 #include "base/called_off.h"
 #include "census/edit_options.h"
 #include "census/landmarks.h"
@@ -197,13 +198,20 @@ void price_by_tables(const Job& asked, const MapRecord& map, const PlacedMap& pl
   const auto is_asked_for = [&](const DeclaredSet& set) {
     return set.name == asked.region_set && set.field == asked.region_field;
   };
-  if (layer.order->form != OrderForm::query_in_parts || !may_reuse(asked) ||
-      std::ranges::count(indexing.listed, tables_kind, &ListedIndex::kind) == 0 ||
-      (placed.regions && std::ranges::none_of(indexing.sets, is_asked_for)))
+  const bool is_in_parts = layer.order->form == OrderForm::query_in_parts;
+  if ((!is_in_parts && layer.landscape.empty()) || !may_reuse(asked) ||
+      std::ranges::count(indexing.listed, tables_kind, &ListedIndex::kind) == 0)
     return;
   const MapFacts& facts = *placed.facts;
   Job job = asked;
-  if (!tables::suits_tables(job) || !fit_job(job, {&facts.info, 1})) return;
+  if (analysis_of(job).name != census_kind || !fit_job(job, {&facts.info, 1})) return;
+  if (tables::expects_stored_sizes(job, facts.info, facts.classes, indexing.legends)) {
+    if (is_in_parts) layer.cost -= std::min(layer.cost - 1, cost_of_rims(facts.info.rect(), job));
+    layer.landscape = {};
+  }
+  if (!is_in_parts || !tables::suits_tables(job) ||
+      (placed.regions && std::ranges::none_of(indexing.sets, is_asked_for)))
+    return;
   const auto [landscapes, share] = tables::expected_of_tables(
       job, facts.info, facts.classes, indexing.legends, placed.regions.get());
   if (landscapes == 0) return;

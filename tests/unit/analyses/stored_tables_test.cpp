@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 
 #include "analyses/tables/large_regions.h"
+#include "census/run_reference.h"
 #include "packed/write_map.h"
+#include "reference/plain_namer.h"
 #include "regions/masked_source.h"
 #include "store/memory_store.h"
 #include "support/full_census.h"
@@ -136,6 +138,60 @@ TEST(StoredTables, GiveThePlainCensusOfEachRegionUnderAnyLegend) {
           << seed << ": " << text_of(job);
     }
   }
+}
+
+// The whole patch of each cell, by the plain labeler. No-data has an empty one.
+std::vector<Patch> whole_patch_of_each_cell(const CellSource& map, const Job& job) {
+  std::map<Place, Patch> patches;
+  for (const Patch& patch : plain_census(map, job).patches) patches[patch.first] = patch;
+  std::vector<Patch> wholes;
+  PlainNamer namer(job.frame(map.info()));
+  for (const bool is_named : {false, true}) {
+    EXPECT_TRUE(for_each_row(map, job, [&](const std::vector<Code>& codes) {
+      const std::vector<Place> names = namer.add_row(codes);
+      for (size_t x = 0; is_named && x < codes.size(); ++x)
+        wholes.push_back(is_class(codes[x]) ? patches.at(names[x]) : Patch());
+      return Result<>();
+    }));
+  }
+  return wholes;
+}
+
+TEST(StoredTables, GiveTheWholePatchesOnEachPacksRimUnderAnyLegend) {
+  size_t compared = 0;
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    std::mt19937_64 dice(seed);
+    const bool has_many = seed % 8 == 0;
+    IndexedLand indexed(has_many ? speckled(14, seed)
+                                 : land_of_any_kind({1, 2, 30, 40, 50, no_data}, dice));
+    indexed.build(
+        {.square_side = 8 << dice() % 3, .tile_side = 8, .takes_any_size = true, .pack_side = 8});
+    const MapInfo& info = indexed.map->info();
+    if (indexed.map->uniform_code(info.rect()) || std::max(info.shape.cols, info.shape.rows) <= 8)
+      continue;
+    Job job = any_legend(has_many ? std::vector<Code>() : indexed.map->manifest().classes, dice);
+    std::erase_if(job.reclass.singles,
+                  [](const auto& rule) { return rule.second == background_code; });
+    const auto stored = indexed.open(job).value();
+    ASSERT_TRUE(stored.head().has_whole_sizes.front()) << seed;
+    const std::vector<Patch> wholes = whole_patch_of_each_cell(*indexed.map, job);
+    for (const Summary& pack :
+         stored.wholes_on_rims(tiles_of(info.rect(), {8, 8}), job.frame(info))) {
+      for (const Side side : all_sides) {
+        int64_t col = side == east ? pack.rect.end_col() - 1 : pack.rect.col;
+        int64_t row = side == south ? pack.rect.end_row() - 1 : pack.rect.row;
+        for (const auto [length, patch] : pack.rims[side]) {
+          ASSERT_EQ(patch == no_patch ? Patch() : pack.open[patch],
+                    wholes[row * info.shape.cols + col])
+              << seed;
+          (is_upright(side) ? row : col) += length;
+          ++compared;
+        }
+      }
+    }
+    EXPECT_THAT(bad_derived_of_thread, IsEmpty());
+  }
+  EXPECT_GT(compared, 10'000);
 }
 
 TEST(StoredTables, HaveEverySetOfElevenClassesButNotOfTwelve) {

@@ -89,6 +89,12 @@ class Trial {
     derived_ = {build_tables(store_, map_, settings, regions).value()};
   }
 
+  void lose(const std::string& name) {
+    std::erase_if(store_->contents, [&](const auto& each) {
+      return each.first.starts_with(derived_[0].folder + name);
+    });
+  }
+
   // Each of these compares an answer with the plain one, and says whether it took the shortcut.
   bool census(const std::vector<Region>& regions, Json request = Json::object()) {
     request["region_field"] = "name";
@@ -509,6 +515,25 @@ TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
       EXPECT_FALSE(trial.census({regions[0], {"moved", notched(700, 901).front().polygons}}));
       EXPECT_TRUE(trial.census(regions, {{"reclass", {{"3", 1}}}}));
       EXPECT_TRUE(trial.census({{"renamed", regions[1].polygons}}));
+      break;
+    }
+    case stored_whole_sizes: {
+      trial.is_query = true;
+      trial.import({pack_side, 300});
+      trial.add_tables();
+      EXPECT_FALSE(trial.mesh(boxed({3900, 100, 90, 90})));
+      trial.import({3 * pack_side + 300, 300}, 13, pack_side);
+      trial.add_tables({}, {.square_side = pack_side});
+      std::vector<Region> regions = boxed({4000, 100, 200, 90});
+      regions.push_back({"far", boxed({3 * pack_side - 500, 30, 90, 90}).front().polygons});
+      regions.push_back(notched(700, 200).front());
+      EXPECT_TRUE(trial.mesh(regions));
+      const Json merged{{"metrics", {"mesh_cbc"}}, {"reclass", {{"3", 1}, {"4", 1234}}}};
+      EXPECT_TRUE(trial.census(regions, merged));
+      EXPECT_FALSE(trial.census(regions, {{"metrics", {"mesh_cbc"}}, {"tile", 900}}));
+      trial.lose("sizes-");
+      EXPECT_FALSE(trial.census(regions, merged));
+      EXPECT_EQ(std::exchange(bad_derived_of_thread, {}).size(), 1);
       break;
     }
     case shared_lattice:
