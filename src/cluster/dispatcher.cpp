@@ -41,11 +41,11 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   if (!part.branch.is_leaf()) return {.homes = strangers_to(pools, std::nullopt, turn)};
   const uint32_t pool = pools.heir_of(part.pool);
   std::vector<std::pair<uint64_t, const LiveWorker*>> members;
-  for (const LiveWorker& worker : pools.workers) {
-    if (std::ranges::count(worker.seats, pool) > 0)
-      members.emplace_back(
-          keepers_rank(worker.name, worker.seats.size(), std::max(pools.count, 1U), part.shard),
-          &worker);
+  for (const uint32_t place : pools.members_of(pool)) {
+    const LiveWorker& worker = pools.workers[place];
+    members.emplace_back(
+        keepers_rank(worker.name, worker.seats.size(), std::max(pools.count, 1U), part.shard),
+        &worker);
   }
   std::ranges::sort(members);
   Candidates found{.strangers =

@@ -40,6 +40,7 @@ class Driver final : public Runner, public EngineListener {
     runtime_.workloads.keep_regions(key, set);
   }
   [[nodiscard]] uint32_t cores() const override { return best_lane() ? pools_.cores() : 0; }
+  [[nodiscard]] size_t worker_count() const override { return best_lane() ? pools_.size() : 0; }
   [[nodiscard]] bool is_calling_the_roll() const override {
     return !best_lane() && runtime_.loop.now() < roll_call_ends_;
   }

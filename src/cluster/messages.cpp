@@ -179,6 +179,17 @@ uint64_t checksum_of_fields(const T& value) {
 
 }  // namespace
 
+const std::vector<uint32_t>& LivePools::members_of(uint32_t pool) const {
+  if (!by_pool.empty()) return by_pool[pool];
+  for (uint32_t place = 0; place < workers.size(); ++place) {
+    for (const uint32_t seat : workers[place].seats) {
+      std::vector<uint32_t>& members = by_pool[seat];
+      if (members.empty() || members.back() != place) members.push_back(place);
+    }
+  }
+  return by_pool[pool];
+}
+
 bool goes_direct(const Order& order) {
   return order.form != OrderForm::job;
 }

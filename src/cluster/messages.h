@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -67,6 +68,11 @@ struct LivePools {
   std::vector<uint32_t> empty;  // Ascending.
   std::vector<LiveWorker> workers;
   bool has_idle_workers = false;  // As in Presence.
+
+  // Places in `workers`, which must not change once members_of has been called. It does not travel.
+  mutable std::map<uint32_t, std::vector<uint32_t>> by_pool;
+
+  [[nodiscard]] const std::vector<uint32_t>& members_of(uint32_t pool) const;
 
   // `pool` itself if it is alive. When the pools halve, its shards go to the one that this gives.
   [[nodiscard]] uint32_t heir_of(uint32_t pool) const {

@@ -175,6 +175,7 @@ bool Pools::hear(const Presence& worker) {
       seat_count_ + seats_for(worker.cores) - (is_new ? 0 : seats_for(known->second.cores));
   if (seats > max_seats || (is_new && members_.size() >= max_workers)) return false;
   seat_count_ = seats;
+  core_count_ += worker.cores - (is_new ? 0 : known->second.cores);
   const bool is_sound = worker.share.is_sound_for(seats_for(worker.cores));
   Member heard{worker.address,
                worker.number,
@@ -185,7 +186,7 @@ bool Pools::hear(const Presence& worker) {
                worker.is_idle};
   Member& member = members_[worker.name];
   if (member.address != heard.address || member.share != heard.share) {
-    checksums_of_partners_.clear();
+    on_change_of_members();
   }
   member = std::move(heard);
   return true;
@@ -194,15 +195,39 @@ bool Pools::hear(const Presence& worker) {
 void Pools::keep_only(const std::function<bool(const std::string&)>& is_alive) {
   const auto is_dead = [&](const auto& member) { return !is_alive(member.first); };
   if (std::erase_if(members_, is_dead) == 0) return;
-  checksums_of_partners_.clear();
-  seat_count_ = 0;
-  for (const auto& [name, member] : members_) seat_count_ += seats_for(member.cores);
+  on_change_of_members();
+  seat_count_ = core_count_ = 0;
+  for (const auto& [name, member] : members_) {
+    seat_count_ += seats_for(member.cores);
+    core_count_ += member.cores;
+  }
 }
 
-uint32_t Pools::cores() const {
-  uint32_t cores = 0;
-  for (const auto& [name, member] : members_) cores += member.cores;
-  return cores;
+void Pools::on_change_of_members() {
+  checksums_of_partners_.clear();
+  by_pool_.clear();
+}
+
+// At least those that partners_of wants, in the order of their names.
+std::vector<const Pools::NamedMember*> Pools::members_near(const PoolShare& share) const {
+  std::vector<const NamedMember*> near;
+  if (members_.size() <= most_workers_who_know_all) {
+    for (const NamedMember& each : members_) near.push_back(&each);
+    return near;
+  }
+  if (by_pool_.empty()) {
+    for (const NamedMember& each : members_) {
+      for (const uint32_t pool : each.second.share.seats) by_pool_[pool].push_back(&each);
+    }
+  }
+  for (const uint32_t pool : share.own_pools()) {
+    if (const auto some = by_pool_.find(pool); some != by_pool_.end())
+      near.insert(near.end(), some->second.begin(), some->second.end());
+  }
+  std::ranges::sort(near);
+  near.erase(std::ranges::unique(near).begin(), near.end());
+  std::ranges::sort(near, {}, &NamedMember::first);
+  return near;
 }
 
 LivePools Pools::live(const std::function<bool(const std::string&)>& is_heard) const {
@@ -227,7 +252,8 @@ std::vector<std::string> Pools::members_of(uint32_t pool) const {
 std::vector<Partner> Pools::partners_of(const std::string& address, const PoolShare& share) const {
   std::vector<Partner> partners;
   const std::set<uint32_t> pools = share.own_pools();
-  for (const auto& [name, member] : members_) {
+  for (const NamedMember* each : members_near(share)) {
+    const auto& [name, member] = *each;
     if (member.share.pools != share.pools || member.address == address) continue;
     const std::vector<uint32_t>& seats = member.share.seats;
     for (auto seat = seats.begin(); seat != seats.end(); ++seat) {
@@ -299,7 +325,7 @@ std::vector<Pools::Move> Pools::rebalance(bool has_heard_everyone) {
     seating.close_gaps_of_two();
   }
   std::vector<Move> moves = seating.moves();
-  if (!moves.empty()) checksums_of_partners_.clear();
+  if (!moves.empty()) on_change_of_members();
   return moves;
 }
 

@@ -65,7 +65,8 @@ class Pools {
 
   [[nodiscard]] uint32_t count() const { return count_; }
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
-  [[nodiscard]] uint32_t cores() const;
+  [[nodiscard]] uint32_t cores() const { return core_count_; }
+  [[nodiscard]] size_t size() const { return members_.size(); }
 
   // With those workers for whose names this is true.
   [[nodiscard]] LivePools live(const std::function<bool(const std::string& name)>& is_heard) const;
@@ -92,16 +93,21 @@ class Pools {
     std::vector<MapWarmth> warmth;
     bool is_idle = false;
   };
+  using NamedMember = std::pair<const std::string, Member>;
   class Seating;
 
+  void on_change_of_members();
+  [[nodiscard]] std::vector<const NamedMember*> members_near(const PoolShare& share) const;
   [[nodiscard]] uint32_t best_count(bool may_shrink) const;
   [[nodiscard]] std::vector<uint32_t> sizes() const;
 
   uint32_t fixed_count_;
   uint32_t count_;
   size_t seat_count_ = 0;
-  std::map<std::string, Member> members_;                  // By name.
-  std::map<std::string, uint64_t> checksums_of_partners_;  // By name.
+  uint32_t core_count_ = 0;
+  std::map<std::string, Member> members_;                                // By name.
+  std::map<std::string, uint64_t> checksums_of_partners_;                // By name.
+  mutable std::map<uint32_t, std::vector<const NamedMember*>> by_pool_;  // Made when it is needed.
 };
 
 }  // namespace patchcensus

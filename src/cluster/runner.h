@@ -141,6 +141,7 @@ class Runner {
 
   // Of all the workers heard lately.
   [[nodiscard]] virtual uint32_t cores() const { return live_workers().size(); }
+  [[nodiscard]] virtual size_t worker_count() const { return live_workers().size(); }
 
   // Whether this node hears no worker only because it has just begun to listen.
   [[nodiscard]] virtual bool is_calling_the_roll() const { return false; }

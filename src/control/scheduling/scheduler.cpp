@@ -252,7 +252,7 @@ void Scheduler::on_poll() {
   drop_moot_attempts();
   count_crash();
   if (crashing_) return;
-  workers_ = context_.runner.live_workers().size();
+  workers_ = context_.runner.worker_count();
   start_announced_jobs();
   for (const auto& [id, attempt] : attempts_) attempt->stop_index_of_lost_map();
   note_setbacks();
