@@ -37,6 +37,17 @@ Result<std::map<size_t, std::string>> answers_of_idle_parts(const Workload& work
   return answers;
 }
 
+// Such a root shows only one part, and loses all its work with its worker. So it must be short, and
+// must need nothing but its request. The worker cuts it just as we would have.
+bool is_better_led_by_a_worker(const Order& order, const WorkArea& work_area,
+                               const std::vector<Part>& parts) {
+  const auto is_task = [](const Part& part) { return part.branch.is_leaf() && !part.is_idle; };
+  return order.form == OrderForm::job && order.kind == census_kind && order.regions_key.empty() &&
+         order.carried.empty() && work_area.weight == 1 &&
+         order.request.size() <= timing::most_body_bytes_in_queue(/*is_copy=*/false) &&
+         parts.size() >= timing::leaves_worth_another_lead && std::ranges::all_of(parts, is_task);
+}
+
 }  // namespace
 
 Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings plan,
@@ -145,7 +156,7 @@ void Lead::start(std::shared_ptr<const TaskScope> scope) {
             Layout layout;
             const auto step = [&]() -> Result<Product> {
               TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
-              TRY_ASSIGN(layout, lay_out(std::move(workload), plan, branch));
+              TRY_ASSIGN(layout, lay_out(std::move(workload), order, plan, branch));
               return Product{};
             };
             TRY_ASSIGN(Product cost, metered(step));
@@ -156,11 +167,14 @@ void Lead::start(std::shared_ptr<const TaskScope> scope) {
           [this](Layout layout) { publish_parts(std::move(layout)); });
 }
 
-Result<Lead::Layout> Lead::lay_out(std::shared_ptr<const Workload> workload,
+Result<Lead::Layout> Lead::lay_out(std::shared_ptr<const Workload> workload, const Order& order,
                                    const PlanSettings& plan, const std::optional<Branch>& branch) {
   const WorkArea work_area = workload->work_area(plan);
   const Plan cuts(work_area, plan);
   auto parts = cuts.parts_of(branch && branch->leaves != all_leaves ? *branch : cuts.root());
+  if (!branch && plan.is_busy && is_better_led_by_a_worker(order, work_area, parts) &&
+      workload->merge_early(parts) != nullptr)
+    parts = {{cuts.root()}};
   TRY(workload->prepare(parts));
   TRY_ASSIGN(auto attachments, workload->attachments(parts));
   attachments.resize(parts.size());

@@ -130,7 +130,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
                const FailureCount& failures = {});
   [[nodiscard]] bool hand_over_query();
   [[nodiscard]] static Result<Layout> lay_out(std::shared_ptr<const Workload> workload,
-                                              const PlanSettings& plan,
+                                              const Order& order, const PlanSettings& plan,
                                               const std::optional<Branch>& branch);
   void publish_parts(Layout layout);
   void tick();

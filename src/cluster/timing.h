@@ -307,6 +307,10 @@ inline constexpr Duration longest_seating = 1s;
 // of 250 jobs from 7.0 s to 2.9 [fewer-messages].
 inline constexpr int jobs_of_a_busy_driver = 2;
 
+// It also gives the whole of a plain census with so many leaves to one worker, since joining their
+// answers was 57% of its own time in a burst [one-dispatcher].
+inline constexpr size_t leaves_worth_another_lead = 8;
+
 // A job that had to make room in memory, and whose turn to go first has not come, tries its luck.
 [[nodiscard]] constexpr Duration try_for_memory_after(uint32_t times_refused) {
   return 2s * (int64_t{1} << std::min(times_refused, 6U));

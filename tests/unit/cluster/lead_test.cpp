@@ -1,6 +1,6 @@
 // Runs lead.txt, slot.txt and dispatcher.txt of scripts/ against a real Lead and its slots.
 //
-//     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long] [branch]
+//     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long] [branch] [busy]
 //                                             With "branch", the lead is not a job's root.
 //                                             With room=N, it may store so many bytes. Give
 //                                             stored=N to "take" and "answer".
@@ -79,7 +79,8 @@ class LeadStage final : public Stage {
     const PlanSettings plan{.pools = in.option("pools", 1),
                             .fan_in = in.option("fan_in", 40),
                             .grain_side = 512,
-                            .wanted_leaves = in.option("leaves", 2)};
+                            .wanted_leaves = in.option("leaves", 2),
+                            .is_busy = in.has("busy")};
     std::optional<Branch> branch;
     if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
     Order order = order_for("job", in);
