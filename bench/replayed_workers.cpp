@@ -42,18 +42,6 @@ class CountingEngine final : public Engine, public EngineListener {
     messages += address.starts_with("worker-") ? 0 : 1;
     real_->send(lane, address, std::move(message));
   }
-  void enqueue(Lane lane, Queue queue, std::string task) override {
-    real_->enqueue(lane, queue, std::move(task));
-  }
-  void pull(Lane lane, Queue queue) override {
-    ++messages;
-    real_->pull(lane, queue);
-  }
-  void stop_pulling(Lane lane, Queue queue) override { real_->stop_pulling(lane, queue); }
-  void accept(Lane lane, std::string_view receipt) override {
-    ++messages;
-    real_->accept(lane, receipt);
-  }
   [[nodiscard]] Duration lag(Lane lane) const override { return real_->lag(lane); }
 
   void on_lane_up(Lane lane) override { listener_->on_lane_up(lane); }
@@ -61,10 +49,6 @@ class CountingEngine final : public Engine, public EngineListener {
   void on_message(Lane lane, std::string message) override {
     ++messages;
     listener_->on_message(lane, std::move(message));
-  }
-  void on_task(Lane lane, Delivery delivery) override {
-    ++messages;
-    listener_->on_task(lane, std::move(delivery));
   }
 
  private:

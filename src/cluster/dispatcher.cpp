@@ -18,6 +18,10 @@ Candidates::Workers strangers_to(const LivePools& pools, std::optional<uint32_t>
   return strangers;
 }
 
+bool makes_offers(const Order& order) {
+  return order.form == OrderForm::job && !order.urgent;
+}
+
 enum class Holding { nothing, soon, cells, all };
 
 // Less than a pack has no use for an index.
@@ -73,15 +77,26 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   return found;
 }
 
+void deal(Candidates& candidates, uint64_t number) {
+  Candidates::Workers& homes = candidates.homes;
+  if (homes.empty()) return;
+  // In the order of their names, which is the same for all the shards of a pool.
+  std::ranges::sort(homes);
+  std::ranges::rotate(homes, homes.begin() + static_cast<ptrdiff_t>(number % homes.size()));
+}
+
 Dispatcher::Credit::Credit(Dispatcher& dispatcher, const LiveWorker& to, const Order& order,
                            bool is_leaf, bool spare)
     : worker(to.address),
       is_spare(spare),
       dispatcher_(dispatcher),
       peer_(dispatcher.peer_of(to)),
-      share_(order.user, order.urgent),
+      share_(order.user, priority_of(order)),
+      is_urgent_(order.urgent),
       is_leaf_(is_leaf),
+      is_offer_(spare && makes_offers(order)),
       since_(dispatcher.now_) {
+  if (is_offer_) dispatcher.next_offer_at_ = since_ + dispatcher.pause_of_offers_;
   ++peer_.tasks;
   if (!is_leaf_) return;
   ++peer_.leaves[share_];
@@ -90,7 +105,7 @@ Dispatcher::Credit::Credit(Dispatcher& dispatcher, const LiveWorker& to, const O
 
 Dispatcher::Credit::~Credit() {
   if (deposit_) {
-    Duration& budget = dispatcher_.hedge_budget_[share_.second];
+    Duration& budget = dispatcher_.hedge_budget_[is_urgent_];
     budget = std::max(budget + *deposit_ - (dispatcher_.loop_.now() - since_),
                       -timing::most_hedge_budget);
   }
@@ -109,11 +124,21 @@ void Dispatcher::Credit::stop_counting() {
 void Dispatcher::Credit::on_load(uint32_t leaves) {
   Load& load = peer_.loads[share_.second];
   load.theirs = leaves - std::min(leaves, load.ours);
-  load.known_until = dispatcher_.loop_.now() + timing::load_holds_for(share_.second);
+  load.known_until = dispatcher_.loop_.now() + timing::load_holds_for(is_urgent_);
 }
 
 void Dispatcher::Credit::on_busy() {
   on_load(peer_.loads[share_.second].ours + peer_.cores);
+  if (!std::exchange(is_offer_, false)) return;
+  Duration& pause = dispatcher_.pause_of_offers_;
+  pause = std::clamp(2 * pause, timing::shortest_pause_of_offers, timing::longest_pause_of_offers);
+  dispatcher_.next_offer_at_ = dispatcher_.loop_.now() + pause;
+}
+
+void Dispatcher::Credit::on_acceptance() {
+  if (!std::exchange(is_offer_, false)) return;
+  dispatcher_.pause_of_offers_ /= 2;
+  dispatcher_.next_offer_at_ = Instant::min();
 }
 
 void Dispatcher::Credit::on_answer() {
@@ -144,6 +169,7 @@ std::shared_ptr<Dispatcher::Credit> Dispatcher::choose(const Wish& wish) {
       return nullptr;
     if (!wish.may_spill && (has_fit_worker || workers == &strangers)) break;
     const bool is_spare = wish.is_spare || has_fit_worker;
+    if (is_spare && makes_offers(wish.order) && now_ < next_offer_at_) return nullptr;
     if (const LiveWorker* worker = least_loaded(*workers, wish, is_spare, has_fit_worker))
       return credit_for(worker, is_spare);
   }
@@ -176,7 +202,7 @@ const LiveWorker* Dispatcher::least_loaded(const Candidates::Workers& workers, c
     if (!is_fit(*worker, peer, wish)) continue;
     has_fit_worker = true;
     const double load =
-        static_cast<double>(wish.is_leaf ? load_of(peer, wish.order.urgent) : peer.tasks) /
+        static_cast<double>(wish.is_leaf ? load_of(peer, priority_of(wish.order)) : peer.tasks) /
         peer.cores;
     if (load == 0 || (wish.is_leaf && load < 0.5)) return worker;
     const bool has_room = !wish.is_leaf || (is_spare ? load < 1 : has_credit(peer, wish.share()));
@@ -211,21 +237,23 @@ Dispatcher::Peer& Dispatcher::peer_of(const LiveWorker& worker) {
   return peer;
 }
 
-uint32_t Dispatcher::load_of(const Peer& peer, bool urgent) const {
-  const Load& load = peer.loads[urgent];
+uint32_t Dispatcher::load_of(const Peer& peer, Priority priority) const {
+  const auto found = peer.loads.find(priority);
+  if (found == peer.loads.end()) return 0;
+  const Load& load = found->second;
   return load.ours + (now_ < load.known_until ? load.theirs : 0);
 }
 
 // In a worker that is full, each user may still have an equal part.
 bool Dispatcher::has_credit(const Peer& peer, const Share& share) const {
-  const bool urgent = share.second;
+  const Priority priority = share.second;
   const auto own = peer.leaves.find(share);
-  const uint32_t enough = timing::enough_leaves(peer.cores, urgent);
-  const uint32_t load = load_of(peer, urgent);
+  const uint32_t enough = timing::enough_leaves(peer.cores, priority == Priority::urgent);
+  const uint32_t load = load_of(peer, priority);
   if (own == peer.leaves.end() || load < enough) return true;
   const size_t users = std::ranges::count_if(
-      peer.leaves, [&](const auto& entry) { return entry.first.second == urgent; });
-  return own->second * (users + (load > peer.loads[urgent].ours ? 1 : 0)) < enough;
+      peer.leaves, [&](const auto& entry) { return entry.first.second == priority; });
+  return own->second * (users + (load > peer.loads.at(priority).ours ? 1 : 0)) < enough;
 }
 
 bool Dispatcher::is_fit(const LiveWorker& worker, const Peer& peer, const Wish& wish) const {

@@ -1,15 +1,18 @@
 // Chooses the worker for each task that the leads of one process send (journal/direct-dispatch.md).
 //
-// A query's task goes straight to a worker, and a quick one costs two messages: itself and its
-// answer. A job's tasks go through queues (engine/engine.h), and only their hedges come this way.
+// Every task goes straight to a worker, and a quick one costs two messages: itself and its answer.
 //
 //     Homes       A leaf goes to a member of its pool that has its shard cached. One that has
 //                 waited long enough for those *spills* to any worker with a free core.
 //                 A large query's leaf waits much longer, since it takes ten times the work
 //                 without its index.
+//     Dealing     Leads know nothing of each other, so a job's leaves are dealt out to their homes
+//                 by number. Each job of a busy driver starts one home further on.
 //     Credits     A worker gets only a few more of a user's leaves than it has cores. The rest wait
 //                 with their leads, for whichever worker has room first. Workers say how many
 //                 leaves they hold, so those of other processes count too.
+//     Offers      A job's late leaf is offered to a worker that may have a free core. Refusals make
+//                 the whole process ask ever more seldom.
 //     Hedges      A second worker is asked early. That may take a tenth of the time of all tasks.
 //     Set aside   A worker that is silent, fails or loses to a later one gets no tasks for a while,
 //                 unless there is nobody else. Then it is tried with one task at a time.
@@ -22,6 +25,7 @@
 #include <unordered_map>
 
 #include "cluster/messages.h"
+#include "cluster/sharing.h"
 #include "cluster/timing.h"
 
 namespace patchcensus {
@@ -39,9 +43,12 @@ struct Candidates {
 [[nodiscard]] Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map,
                                         bool needs_cache, uint64_t turn);
 
+// Puts first the home whose turn it is.
+void deal(Candidates& candidates, uint64_t number);
+
 class Dispatcher {
   struct Peer;
-  using Share = std::pair<std::string, bool>;  // A user, and whether the tasks are urgent.
+  using Share = std::pair<std::string, Priority>;  // Of a user.
 
  public:
   // A task counts as being with its worker for as long as this lives.
@@ -55,6 +62,7 @@ class Dispatcher {
 
     void on_load(uint32_t leaves);  // As the worker reports it, with this one.
     void on_busy();
+    void on_acceptance();
     void on_answer();
     void set_worker_aside(uint32_t strikes = 1);
     void stop_counting();  // A leaf that hangs does not make its worker busy.
@@ -67,7 +75,9 @@ class Dispatcher {
     Dispatcher& dispatcher_;
     Peer& peer_;
     Share share_;
+    bool is_urgent_;
     bool is_leaf_;
+    bool is_offer_;  // A job's spare task.
     Instant since_;
     std::optional<Duration> deposit_;  // A hedge's.
   };
@@ -84,7 +94,7 @@ class Dispatcher {
     // How often a worker has let this task down. Nothing if it has the task now.
     std::function<std::optional<uint32_t>(const std::string& worker)> setbacks_of;
 
-    [[nodiscard]] Share share() const { return {order.user, order.urgent}; }
+    [[nodiscard]] Share share() const { return {order.user, priority_of(order)}; }
   };
 
   explicit Dispatcher(Loop& loop) : loop_(loop) {}
@@ -105,7 +115,7 @@ class Dispatcher {
   [[nodiscard]] bool wait(const Wish& wish, const Ticket& ticket, const Offer& offer);
 
  private:
-  // The leaves that one worker holds, either the urgent ones or the others.
+  // The leaves that one worker holds, of one priority.
   struct Load {
     uint32_t ours = 0;
     uint32_t theirs = 0;  // Of other processes.
@@ -121,14 +131,14 @@ class Dispatcher {
     uint32_t tasks = 0;  // With the branches.
     std::map<Share, uint32_t> leaves;
     std::map<Share, Line> lines;
-    std::array<Load, 2> loads;
+    std::map<Priority, Load> loads;
     uint32_t strikes = 0;
     Instant aside_until;
     Instant used;
   };
 
   [[nodiscard]] Peer& peer_of(const LiveWorker& worker);
-  [[nodiscard]] uint32_t load_of(const Peer& peer, bool urgent) const;
+  [[nodiscard]] uint32_t load_of(const Peer& peer, Priority priority) const;
   [[nodiscard]] bool has_credit(const Peer& peer, const Share& share) const;
   [[nodiscard]] bool is_fit(const LiveWorker& worker, const Peer& peer, const Wish& wish) const;
   [[nodiscard]] const LiveWorker* least_loaded(const Candidates::Workers& workers, const Wish& wish,
@@ -141,6 +151,8 @@ class Dispatcher {
   Instant now_;                                  // As of the call that is under way.
   std::unordered_map<std::string, Peer> peers_;  // By address.
   Instant forget_at_;
+  Duration pause_of_offers_{};
+  Instant next_offer_at_;
   std::array<Duration, 2> usual_time_{};
   std::array<Duration, 2> hedge_budget_{timing::most_hedge_budget, timing::most_hedge_budget};
 };

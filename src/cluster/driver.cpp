@@ -51,7 +51,6 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
       settings_(std::move(settings)),
       leads_(runtime),
       pools_(settings_.plan.pools) {
-  runtime.members_of = [this](uint32_t pool) { return pools_.members_of(pool); };
   runtime.on_store_wait = [this](const std::string& job_id) {
     if (on_store_wait) on_store_wait(job_id);
   };
@@ -61,7 +60,6 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
   const bool found_driver_busy = !order.urgent && !order.needs_usual_leaves && is_busy();
   Drive drive{order, std::move(done), found_driver_busy, runtime_.loop.now()};
-  if (!goes_direct(order)) drive.order.flow = flow_for(order);
   const auto& started = jobs_[order.job_id] = std::make_shared<Drive>(std::move(drive));
   const auto best = best_lane();
   if (!best) return;
@@ -69,23 +67,11 @@ void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done
   // the next driver's would stand behind them.
   Lane lane = *best;
   for (const auto& [other, heard] : workers_) {
-    if (goes_direct(order) && heard.size() >= workers_on(lane) &&
+    if (order.form != OrderForm::job && heard.size() >= workers_on(lane) &&
         timing::is_far_slower(runtime_.engine.lag(lane), runtime_.engine.lag(other)))
       lane = other;
   }
   place(started, lane);
-}
-
-// A user keeps one flow. A newcomer gets a free one, or else shares the one with the youngest jobs,
-// which are the least likely to be long.
-uint32_t Driver::flow_for(const Order& order) const {
-  std::array<Duration, flows> ages{};
-  for (const auto& [id, drive] : jobs_) {
-    if (drive->order.urgent != order.urgent || goes_direct(drive->order)) continue;
-    if (drive->order.user == order.user) return drive->order.flow;
-    ages[drive->order.flow] += runtime_.loop.now() - drive->started + Duration(1);
-  }
-  return std::ranges::min_element(ages) - ages.begin();
 }
 
 bool Driver::is_busy() const {
@@ -121,8 +107,7 @@ void Driver::forget_silent_workers() {
 
 void Driver::tell_roots_of_pools() {
   for (const auto& [id, drive] : jobs_) {
-    if (drive->root && (has_heard_everyone() || goes_direct(drive->order)))
-      drive->root->set_pools(live_pools(drive->lane));
+    if (drive->root) drive->root->set_pools(live_pools(drive->lane));
   }
 }
 
@@ -220,7 +205,7 @@ void Driver::place(const std::shared_ptr<Drive>& drive, Lane lane) {
         if (!same->root->workload()) return end_query(*same, *product);
         conclude(same, std::make_shared<Product>(std::move(*product)));
       },
-      goes_direct(drive->order) ? live_pools(lane) : nullptr, /*scope=*/nullptr, drive->goes_first);
+      live_pools(lane), /*scope=*/nullptr, drive->goes_first);
 }
 
 // A worker has concluded it already.

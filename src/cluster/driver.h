@@ -52,7 +52,6 @@ class Driver final : public Runner, public EngineListener {
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override;
   void on_message(Lane lane, std::string bytes) override;
-  void on_task(Lane /*lane*/, Delivery /*delivery*/) override {}
 
  private:
   struct Drive {
@@ -84,7 +83,6 @@ class Driver final : public Runner, public EngineListener {
   };
 
   [[nodiscard]] PlanSettings plan_for(Drive& drive) const;
-  [[nodiscard]] uint32_t flow_for(const Order& order) const;
   void tick();
   void forget_silent_workers();
   void give_up_hung_roots();

@@ -44,7 +44,7 @@ bool is_better_led_by_a_worker(const Order& order, const WorkArea& work_area,
   const auto is_task = [](const Part& part) { return part.branch.is_leaf() && !part.is_idle; };
   return order.form == OrderForm::job && order.kind == census_kind && order.regions_key.empty() &&
          order.carried.empty() && work_area.weight == 1 &&
-         order.request.size() <= timing::most_body_bytes_in_queue(/*is_copy=*/false) &&
+         order.request.size() <= timing::small_body_bytes &&
          parts.size() >= timing::leaves_worth_another_lead && std::ranges::all_of(parts, is_task);
 }
 
@@ -197,12 +197,13 @@ void Lead::publish_parts(Layout layout) {
   started_ = tick_due_ = *due_ = runtime_.loop.now();
   answers_ = std::make_shared<std::vector<std::string>>(layout_.parts.size());
   for (Part& part : layout_.parts) {
-    part.pool = pools_->heir_of(part.pool);
     const bool is_leaf = part.branch.is_leaf();
-    slots_.emplace_back(is_leaf, is_leaf && layout_.needs_cache && !order_.urgent,
-                        goes_direct(order_), checksum(order_.job_id), started_);
+    slots_.emplace_back(Slot::Kind{is_leaf, is_leaf && layout_.needs_cache && !order_.urgent,
+                                   is_query(), is_calm(order_, plan_)},
+                        checksum(order_.job_id), started_);
     records_.push_back({intersect(part.branch.rect, layout_.bounds)});
   }
+  if (!branch_ && is_calm(order_, plan_)) turn = ++runtime_.calm_roots + 5 * lane_;
   choose_at_.assign(slots_.size(), started_);
   for (auto& [part, answer] : layout_.idle_answers) {
     std::ignore = slots_[part].fill("", started_);
@@ -240,6 +241,8 @@ void Lead::tick() {
   }
   if (!done_ || run_times_.size() == task_count() || stops_for_lack_of_room()) return;
   tick_due_ = now + timing::review_period(now - started_, lag);
+  if (is_calm(order_, plan_))
+    tick_due_ = std::max(tick_due_, now + timing::calm_heartbeat_every / 10);
   runtime_.loop.after(tick_due_ - now, [self = weak_from_this()] {
     if (const auto lead = self.lock()) lead->tick();
   });
@@ -248,11 +251,10 @@ void Lead::tick() {
 void Lead::review(uint32_t part, Instant now, Duration lag) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
-  const Slot::Publish where = slot.review(now, sibling_times_, lag, pools_->has_idle_workers);
+  const bool is_new_attempt = slot.review(now, sibling_times_, lag);
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
-  if (where != Slot::Publish::no)
-    goes_direct(order_) ? void(candidates_.erase(part)) : publish(part, where);
-  if (where != Slot::Publish::no || now >= choose_at_[part]) send_if_wanted(part);
+  if (is_new_attempt) candidates_.erase(part);
+  if (is_new_attempt || now >= choose_at_[part]) send_if_wanted(part);
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
@@ -283,8 +285,7 @@ void Lead::on_report(Message& message) {
     spdlog::debug("job {}: {} hands back part {}", order_.job_id, name_in(back->worker),
                   back->ticket.part);
     if (back->ticket.part < slots_.size()) slots_[back->ticket.part].on_hand_back(*back, now);
-  } else if (const auto* referred = std::get_if<Referred>(&message)) {
-    if (referred->ticket.part < slots_.size()) slots_[referred->ticket.part].on_referred(now);
+    if (back->is_busy && !is_query()) candidates_.erase(back->ticket.part);
   }
 }
 
@@ -295,7 +296,7 @@ void Lead::on_answer(PartAnswer& answer) {
   if (const Result<> fits = answers_meter_.check(); !fits) return finish(fail(fits.error()));
   const Instant now = runtime_.loop.now();
   for (const std::string& other : slot.workers()) {
-    if (other != answer.worker && goes_direct(order_))
+    if (other != answer.worker)
       runtime_.engine.send(lane_, other, encode(Decision{runtime_.address, answer.ticket}));
   }
   run_times_.push_back(slot.fill(answer.worker, now));
@@ -308,7 +309,7 @@ void Lead::on_answer(PartAnswer& answer) {
   record.retries = answer.effort.retries + slot.retries();
   effort_ += answer.effort;
   effort_ += {.tasks = 1, .retries = slot.retries(), .largest_answer_bytes = answer.bytes.size()};
-  if (goes_direct(order_) && !order_.urgent) {
+  if (is_query() && !order_.urgent) {
     likely_time_ =
         Duration(std::min<uint64_t>(effort_.cpu_microseconds / run_times_.size(), UINT32_MAX));
     *due_ = started_ + timing::gives_way_for(likely_time_);
@@ -336,7 +337,6 @@ void Lead::update_sibling_times() {
   if (2 * run_times_.size() < task_count()) return;
   std::ranges::sort(run_times_);
   sibling_times_ = {
-      .usual_wait = sibling_times_ ? sibling_times_->usual_wait : runtime_.loop.now() - started_,
       .usual_run = run_times_[run_times_.size() * 3 / 4],
       .longest_gap = std::ranges::max_element(slots_, {}, &Slot::longest_gap)->longest_gap()};
 }

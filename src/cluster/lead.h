@@ -1,5 +1,5 @@
-// Sees one branch of a job through: publishes its parts, watches them, and combines their answers.
-// A worker that pulls a large branch runs one, and a control node runs one for the root.
+// Sees one branch of a job through: sends out its parts, watches them, and combines their answers.
+// A worker that gets a large branch runs one, and a control node runs one for the root.
 #pragma once
 
 #include "analyses/workloads.h"
@@ -30,9 +30,7 @@ struct Runtime {
 
   std::set<Lane> lanes_up;
   Dispatcher dispatcher{loop};
-
-  // The addresses of a pool's workers. Only a driver knows them.
-  std::function<std::vector<std::string>(uint32_t pool)> members_of;
+  uint32_t calm_roots = 0;  // So far.
 
   // For a driver: as in Runner, and as in ClusterStore::is_away.
   std::function<void(const std::string& job_id)> on_store_wait;
@@ -63,9 +61,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void go_first() { answers_meter_.goes_first = meter_->goes_first = true; }
 
   [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat);
-  void on_report(Message& message);  // A PartAnswer, a Failure, a HandBack or a Referred.
+  void on_report(Message& message);  // A PartAnswer, a Failure or a HandBack.
 
-  // Leaves that wait for a pool which is gone are published again, for its heir.
   void set_pools(std::shared_ptr<const LivePools> pools);
   [[nodiscard]] LivePools pools_for(uint32_t part) const;
 
@@ -110,6 +107,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   // A lead of all_leaves adds its pass to this. If that asks for another, it answers with no bytes.
   std::shared_ptr<const Outcome> passes_so_far;
 
+  uint32_t turn = 0;  // As in Task. A root chooses its own.
+
  private:
   struct Layout {
     std::shared_ptr<const Workload> workload;
@@ -136,13 +135,13 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void tick();
   void review(uint32_t part, Instant now, Duration lag);
   [[nodiscard]] size_t task_count() const { return slots_.size() - layout_.idle_answers.size(); }
-  void publish(uint32_t part, Slot::Publish where);
   [[nodiscard]] Task task_for(uint32_t part, size_t most_body_bytes) const;
   void send_if_wanted(uint32_t part);
+  [[nodiscard]] bool is_query() const { return order_.form != OrderForm::job; }
+  [[nodiscard]] Candidates find_candidates(uint32_t part) const;
   [[nodiscard]] Dispatcher::Wish wish_for(uint32_t part);
   void stand_in_line(uint32_t part, const Dispatcher::Wish& wish);
   [[nodiscard]] Lane lane_for_hedge() const;
-  [[nodiscard]] Queue queue_of(uint32_t part, uint32_t pools_to_skip = 0) const;
   void send_body(const std::string& worker, const Ticket& ticket);
   void on_answer(PartAnswer& answer);
   void update_sibling_times();

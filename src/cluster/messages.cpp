@@ -32,9 +32,9 @@ auto fields_of(T& v) {
                     v.cuts_by_cost);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
-                    v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
-                    v.max_stored_bytes, v.submitted_ms, v.form, v.layers, v.derived, v.gives_way,
-                    v.traceparent, v.place);
+                    v.regions_key, v.carried, v.user, v.stamp, v.probe_folder, v.max_stored_bytes,
+                    v.submitted_ms, v.form, v.layers, v.derived, v.gives_way, v.traceparent,
+                    v.place);
   }
   if constexpr (is_same_v<Plain, OrderedLayer>) return std::tie(v.name, v.regions_key);
   if constexpr (is_same_v<Plain, Derived>) return std::tie(v.kind, v.folder);
@@ -51,9 +51,9 @@ auto fields_of(T& v) {
                     v.store_reads, v.bytes_of_store_reads, v.bad_derived, v.trace);
   }
   if constexpr (is_same_v<Plain, Task>) {
-    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
-                    v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body, v.is_spare, v.pools,
-                    v.shard, v.likely_microseconds, v.has_lost_workers, v.body_bytes);
+    return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.attachment, v.reply_lanes,
+                    v.lacks_body, v.is_spare, v.pools, v.likely_microseconds, v.has_lost_workers,
+                    v.body_bytes, v.turn, v.is_retry);
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
@@ -67,15 +67,13 @@ auto fields_of(T& v) {
     return std::tie(v.lead_address, v.ticket, v.is_wanted, v.pools);
   if constexpr (is_same_v<Plain, TaskBody>)
     return std::tie(v.lead_address, v.ticket, v.request, v.attachment);
-  if constexpr (is_same_v<Plain, LivePools>)
-    return std::tie(v.count, v.empty, v.workers, v.has_idle_workers);
+  if constexpr (is_same_v<Plain, LivePools>) return std::tie(v.count, v.empty, v.workers);
   if constexpr (is_same_v<Plain, LiveWorker>)
     return std::tie(v.name, v.address, v.cores, v.seats, v.warmth);
-  if constexpr (is_same_v<Plain, Referred>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
     return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores,
-                    v.warmth, v.is_idle, v.takes_queries);
+                    v.warmth, v.takes_queries);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies,
@@ -89,8 +87,6 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
   if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address, v.seats);
-  if constexpr (is_same_v<Plain, Referral>)
-    return std::tie(v.task, v.queue, v.to_ask, v.best_worker, v.least_shortfall);
   if constexpr (is_same_v<Plain, Assignment>) {
     return std::tie(v.replaces, v.share, v.grain_side, v.maps, v.partners);
   }
@@ -147,7 +143,7 @@ void get(Reader& in, T& value) {
 
 bool is_usable(const Task& task) {
   return task.plan.pools > 0 && task.plan.fan_in > 1 && task.branch.leaves > 0 &&
-         !task.branch.rect.empty() && task.order.flow < flows &&
+         !task.branch.rect.empty() &&
          (task.order.derived.empty() ||
           task.order.derived.size() == task.order.map_folders.size()) &&
          (task.order.layers.empty() || task.order.layers.size() == task.order.map_folders.size());
@@ -190,10 +186,6 @@ const std::vector<uint32_t>& LivePools::members_of(uint32_t pool) const {
   return by_pool[pool];
 }
 
-bool goes_direct(const Order& order) {
-  return order.form != OrderForm::job;
-}
-
 uint64_t checksum_of(const LiveMaps& maps) {
   return checksum_of_fields(maps);
 }
@@ -218,9 +210,6 @@ std::optional<Message> decode_message(std::string_view sealed) {
   get(in, message);
   std::visit([&](auto& chosen) { bound_texts(in, chosen); }, message);
   if (const auto* task = std::get_if<Task>(&message)) in.require(is_usable(*task));
-  if (const auto* referral = std::get_if<Referral>(&message)) {
-    in.require(is_usable(referral->task));
-  }
   if (const auto* presence = std::get_if<Presence>(&message)) {
     in.require(presence->cores > 0 && presence->cores <= max_worker_cores);
   }

@@ -17,7 +17,7 @@
 namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
-// a plan. The engine keeps each version's queues apart.
+// a plan. A message of another version is ignored.
 inline constexpr uint32_t format_version = 49;
 
 // Names one part of one lead, within the process that the lead runs in.
@@ -67,7 +67,6 @@ struct LivePools {
   uint32_t count = 0;           // Zero if it is not known.
   std::vector<uint32_t> empty;  // Ascending.
   std::vector<LiveWorker> workers;
-  bool has_idle_workers = false;  // As in Presence.
 
   // Places in `workers`, which must not change once members_of has been called. It does not travel.
   mutable std::map<uint32_t, std::vector<uint32_t>> by_pool;
@@ -88,8 +87,10 @@ struct LivePools {
 // A branch of so many leaves is all of a query. Its lead also concludes it, and answers with text.
 inline constexpr uint32_t all_leaves = UINT32_MAX;
 
-// Whether an order's tasks go straight to workers (dispatcher.h), and not through queues.
-[[nodiscard]] bool goes_direct(const Order& order);
+// Whether an order's tasks send few heartbeats (timing.h).
+[[nodiscard]] inline bool is_calm(const Order& order, const PlanSettings& plan) {
+  return order.form == OrderForm::job && plan.is_busy;
+}
 
 struct Task {
   std::string reply_to;
@@ -97,36 +98,24 @@ struct Task {
   Order order;
   PlanSettings plan;
   Branch branch;
-  bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
   std::string attachment;            // From Workload::attachments.
-  bool may_be_referred = true;       // See referral.h.
-  std::vector<std::string> owners;   // Of an urgent leaf's shard, since its queue is no pool's.
   std::vector<Lane> reply_lanes;     // For a long answer. If empty, the lane that the task came on.
   bool lacks_body = false;           // Its request and attachment are left out. See TaskBody.
   bool is_spare = false;             // A worker without a free core hands it back.
-  LivePools pools;                   // For a branch that goes direct.
-  uint32_t shard = 0;                // As in Part, for a leaf in a queue.
+  LivePools pools;                   // For a branch.
   uint32_t likely_microseconds = 0;  // What the answered leaves of a large query took on average.
   bool has_lost_workers = false;     // One that had it fell silent. See death_note.h.
   uint64_t body_bytes = 0;           // Of its request and attachment, if they come apart.
+  uint32_t turn = 0;                 // Where the dealing of its job's leaves begins (dispatcher.h).
+  bool is_retry = false;
 };
 
-// The parts of a task that a user can make large. All users' queues share one lane's memory, so
-// these do not wait there. The lead sends them straight to the worker that has taken the task.
+// The parts of a task that a user can make large. A worker asks for them once it has room.
 struct TaskBody {
   std::string lead_address;
   Ticket ticket;
   std::string request;
   std::string attachment;
-};
-
-// From a worker to another of its pool: "do you have this task's shard?" See referral.h.
-struct Referral {
-  Task task;
-  Queue queue = 0;                  // Which it came from.
-  std::vector<std::string> to_ask;  // The addresses of those that have not seen it.
-  std::string best_worker;          // Of those that have.
-  uint64_t least_shortfall = UINT64_MAX;
 };
 
 // "I hold this task." Sent on taking it, and then as often as timing.h says.
@@ -137,14 +126,14 @@ struct Heartbeat {
   std::string waiting_for;
   bool asks = false;  // "Is it still wanted?"
   uint16_t next_in_ms = 0;
-  bool is_stalled = false;    // "This task seems to hang; ask another worker too."
-  bool lacks_store = false;   // "The store does not answer me, and this task may need it."
-  bool is_waiting = false;    // "It waits its turn here, behind leaves that make progress."
-  bool shows_life = false;    // "It has computed since my last heartbeat", if not a whole tile.
-  bool lacks_body = false;    // "Send me its TaskBody."
-  uint64_t stored_bytes = 0;  // As in Effort.
-  uint32_t load = 0;          // The worker's leaves that are as urgent as this task, or as little.
-  bool is_fetching = false;   // "It waits for the store, and takes no core meanwhile."
+  bool is_stalled = false;       // "This task seems to hang; ask another worker too."
+  bool lacks_store = false;      // "The store does not answer me, and this task may need it."
+  bool is_waiting = false;       // "It waits its turn here, behind leaves that make progress."
+  bool shows_life = false;       // "It has computed since my last heartbeat", if not a whole tile.
+  bool lacks_body = false;       // "Send me its TaskBody."
+  uint64_t stored_bytes = 0;     // As in Effort.
+  uint32_t load = 0;             // The worker's leaves of this task's priority (sharing.h).
+  bool is_fetching = false;      // "It waits for the store, and takes no core meanwhile."
   uint32_t longest_leaf_ms = 0;  // For how long it has run, or the oldest that runs below it.
 };
 
@@ -170,13 +159,7 @@ struct HandBack {
   bool is_busy = false;  // "I am staying, but have no core for a spare task."
 };
 
-// "I have passed this task on to a partner", who may be dead. See referral.h.
-struct Referred {
-  std::string worker;
-  Ticket ticket;
-};
-
-// From a lead to a worker: "go ahead" if it asked, or "that is no longer needed."
+// From a lead to a worker: "go on" if it asked, or "that is no longer needed."
 struct Decision {
   std::string lead_address;
   Ticket ticket;
@@ -216,7 +199,6 @@ struct Presence {
   uint64_t news_checksum = 0;  // Of the maps and partners that it was last told of.
   uint32_t cores = 1;
   std::vector<MapWarmth> warmth;
-  bool is_idle = false;        // It has asked for tasks for some seconds, and has had none.
   bool takes_queries = false;  // It is leaving only because the store's folder is away.
 };
 
@@ -265,9 +247,9 @@ struct QueryBan {
 [[nodiscard]] uint64_t checksum_of(const LiveMaps& maps);
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
-using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
-                             Assignment, Referral, NewestStamp, Referred, TaskBody, Probe,
-                             ProbeFound, QueryBan, RollCall, LaneLost>;
+using Message =
+    std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence, Assignment,
+                 NewestStamp, TaskBody, Probe, ProbeFound, QueryBan, RollCall, LaneLost>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

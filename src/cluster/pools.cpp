@@ -182,8 +182,7 @@ bool Pools::hear(const Presence& worker) {
                worker.cores,
                is_sound ? worker.share : PoolShare(),
                {worker.warmth.begin(),
-                worker.warmth.begin() + std::min(std::ssize(worker.warmth), most_warm_maps)},
-               worker.is_idle};
+                worker.warmth.begin() + std::min(std::ssize(worker.warmth), most_warm_maps)}};
   Member& member = members_[worker.name];
   if (member.address != heard.address || member.share != heard.share) {
     on_change_of_members();
@@ -234,19 +233,10 @@ LivePools Pools::live(const std::function<bool(const std::string&)>& is_heard) c
   LivePools live{count_, empty_pools()};
   for (const auto& [name, member] : members_) {
     if (!is_heard(name)) continue;
-    live.has_idle_workers |= member.is_idle;
     live.workers.push_back({name, member.address, member.cores, member.share.seats, member.warmth});
     if (member.share.pools != count_) live.workers.back().seats.clear();
   }
   return live;
-}
-
-std::vector<std::string> Pools::members_of(uint32_t pool) const {
-  std::vector<std::string> addresses;
-  for (Partner& member : partners_of("", {count_, {pool}})) {
-    if (member.pool == pool) addresses.push_back(std::move(member.address));
-  }
-  return addresses;
 }
 
 std::vector<Partner> Pools::partners_of(const std::string& address, const PoolShare& share) const {

@@ -71,9 +71,6 @@ class Pools {
   // With those workers for whose names this is true.
   [[nodiscard]] LivePools live(const std::function<bool(const std::string& name)>& is_heard) const;
 
-  // Their addresses.
-  [[nodiscard]] std::vector<std::string> members_of(uint32_t pool) const;
-
   // The other members of the pools in `share`, or of all in a small cluster, in the order of their
   // names.
   [[nodiscard]] std::vector<Partner> partners_of(const std::string& address,
@@ -91,7 +88,6 @@ class Pools {
     uint32_t cores = 1;
     PoolShare share;
     std::vector<MapWarmth> warmth;
-    bool is_idle = false;
   };
   using NamedMember = std::pair<const std::string, Member>;
   class Seating;

@@ -4,19 +4,6 @@
 
 namespace patchcensus {
 
-void HeldLeaves::add(Lane lane, const Order& order) {
-  ++counts_[{lane, order.flow, order.urgent}];
-  ++count_;
-}
-
-// A few leaves more than cores keep the cores busy while a pull is on its way. Many more would be
-// kept from the pool's other workers, which may be quicker.
-bool HeldLeaves::has_room_for(Lane lane, uint32_t flow, bool urgent) const {
-  const uint32_t enough = cores_ + cores_ / 4;
-  const auto own = counts_.find({lane, flow, urgent});
-  return own == counts_.end() || own->second * counts_.size() < enough || count_ < enough;
-}
-
 // One user runs at most one ordinary and one urgent leaf on each core. No user holds more places
 // than are left free, so the next user finds one. Urgent leaves take the cores of other leaves as
 // those end, all but a quarter and one for each user, since on a shared core each would take twice

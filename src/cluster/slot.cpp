@@ -6,87 +6,42 @@
 
 namespace patchcensus {
 
-Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag,
-                           bool has_idle_workers) {
-  if (filled_) return Publish::no;
-  const Review at{now, siblings, timing::slack_for(lag), has_idle_workers};
+bool Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
+  if (filled_) return false;
+  const Review at{now, siblings, timing::slack_for(lag)};
   drop_unheard_holders(at);
   replace_dead_holders(at);
   seems_to_hang_ = seems_to_hang(now);
   fault_lasts_ = fault_lasts(now);
-  seems_lost_ = waits_beside_idle_workers(at);
-  if (is_direct_ && !needs_backup(at)) holders_wanted_ = holders_.size();
+  if (!needs_backup(at)) holders_wanted_ = holders_.size();
   if (holders_.size() >= holders_wanted_) {
-    if (!allows_another_worker(at) || !needs_backup(at)) return Publish::no;
+    if (!allows_another_worker(at) || !needs_backup(at)) return false;
     ++holders_wanted_;
     pool_may_hang_ = seems_to_hang_ && holders_wanted_ > timing::most_workers_per_task;
     retry_at(now + timing::delay_after_deaths(job_hash_, deaths_));
   }
-  if (!publish_at_) return is_direct_ ? Publish::no : publish_copy_if_due(at);
-  return now < *publish_at_ ? Publish::no : publish_attempt(now);
+  if (!attempt_at_ || now < *attempt_at_) return false;
+  begin_attempt();
+  return true;
 }
 
-// If a worker of the pool has lost the store, or three hang, the others may too. That attempt then
-// goes to the spare queue first. If the outages go on, the pools take turns. Spare copies are then
-// held back, since workers that fail at once are always idle, and would take them all.
-Slot::Publish Slot::publish_attempt(Instant now) {
-  publish_at_.reset();
-  referred_.reset();
-  attempt_began_ = published_ = now;
-  is_repeated_ = false;
-  if (is_leaf_ && outages_ > timing::outages_in_own_pool) {
-    spare_copies_ = timing::copies_for_idle_workers_only;
-    return Publish::next_pool;
-  }
-  const bool avoids_pool = std::exchange(pool_may_hang_, false) || pool_lacks_store_;
-  spare_copies_ = needs_cache_ && avoids_pool ? 1 : 0;
-  if (needs_cache_) pool_lacks_store_ = false;
-  return spare_copies_ > 0 ? Publish::spare : Publish::home;
+// If a worker of the pool has lost the store, or three hang, the others may too.
+void Slot::begin_attempt() {
+  attempt_at_.reset();
+  const bool is_pool_suspect = std::exchange(pool_may_hang_, false) || pool_lacks_store_;
+  const bool has_left_for_good = is_leaf_ && outages_ > timing::outages_in_own_pool;
+  avoids_its_pool_ = has_left_for_good || (needs_cache_ && is_pool_suspect);
+  if (needs_cache_ && !has_left_for_good) pool_lacks_store_ = false;
 }
 
-// No worker has taken the task yet. That is normal on a busy cluster, so copies go to the spare
-// queue, which only idle workers pull. But the queue may also have given a late leaf to a frozen
-// worker. One more copy in the same queue reaches another worker that has the leaf cached.
-Slot::Publish Slot::publish_copy_if_due(const Review& at) {
-  if (referred_ && at.now - *referred_ > timing::referral_timeout + at.slack) {
-    referred_.reset();
-    return Publish::home_again;
-  }
-  if (needs_cache_ && is_late_in_queue(at) && !std::exchange(is_repeated_, true)) {
-    return Publish::home_again;
-  }
-  if (!is_spare_copy_due(at)) return Publish::no;
-  published_ = at.now;
-  return ++spare_copies_ > timing::copies_for_idle_workers_only ? Publish::spare_and_busy
-                                                                : Publish::spare;
-}
-
-bool Slot::is_late_in_queue(const Review& at) const {
-  return at.siblings &&
-         at.now - published_ >= timing::late_after(at.siblings->usual_wait) + at.slack;
-}
-
-// A worker of another pool would have to fetch a cached leaf first, so such a leaf waits longer.
-// One that hangs does not wait to be later than its siblings, which may have hung as long.
-bool Slot::is_spare_copy_due(const Review& at) const {
-  const Duration waited = at.now - published_ - at.slack;
-  if (seems_lost_) return waited >= timing::longest_wait_beside_idle_workers;
-  if (spare_copies_ > 0) return waited >= timing::next_spare_copy_after(spare_copies_);
-  if (!needs_cache_) return waited >= timing::spare_copy_after || is_late_in_queue(at);
-  return waited >= timing::spare_copy_of_cached_leaf_after &&
-         (!at.siblings || is_late_in_queue(at) || seems_to_hang_);
-}
-
-bool Slot::waits_beside_idle_workers(const Review& at) const {
-  return at.has_idle_workers && is_in_queue() && holders_.empty() &&
-         spare_copies_ > timing::copies_for_idle_workers_only;
-}
-
+// A worker answers a retry or a spare task at once.
 void Slot::on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now) {
   Holder& holder = holders_[credit->worker] = {.since = now, .heard = now};
+  if (is_calm_ && !credit->is_spare && retries() == 0)
+    holder.quiet_for = timing::calm_heartbeat_every;
   holder.credit = std::move(credit);
   hedges_ += holders_.size() > holders_wanted_ ? 1 : 0;
-  if (is_direct_) holders_wanted_ = std::max(holders_wanted_, holders_.size());
+  holders_wanted_ = std::max(holders_wanted_, holders_.size());
 }
 
 std::optional<uint32_t> Slot::setbacks_of(const std::string& worker) const {
@@ -145,9 +100,14 @@ bool Slot::drop_for_setback(const std::string& worker, uint32_t strikes) {
 void Slot::drop_unheard_holders(const Review& at) {
   for (auto next = holders_.begin(); next != holders_.end();) {
     const auto& [worker, holder] = *next++;
-    const Duration limit = timing::first_word_within(times_unheard_) + at.slack;
-    if (!holder.has_spoken() && at.now - holder.heard > limit)
-      times_unheard_ += drop_for_setback(worker, timing::strikes_for_silence) ? 1 : 0;
+    const Duration limit = holder.quiet_for + timing::first_word_within(times_unheard_) + at.slack;
+    if (holder.has_spoken() || at.now - holder.heard <= limit) continue;
+    drop_for_setback(worker, timing::strikes_for_silence);
+    if (++times_unheard_ < timing::times_unheard_to_say_so || is_query_) continue;
+    note_fault(
+        "A task of this job does not reach the workers, and is being sent again; check the NATS "
+        "servers and the network.",
+        at.now);
   }
 }
 
@@ -176,8 +136,8 @@ bool Slot::is_dead(const Holder& holder, const Review& at) const {
          timing::silence_timeout(retries_, holder.announced_period()) + at.slack;
 }
 
-// Zero unless a worker has the task. A lead's progress depends on queues, so it must say that it
-// hangs.
+// Zero unless a worker has the task. A lead's progress depends on other workers, so it must say
+// that it hangs.
 Duration Slot::time_without_progress(Instant now) const {
   Instant latest = holders_.empty() ? now : advanced_;
   for (const auto& [worker, holder] : holders_) {
@@ -199,7 +159,7 @@ bool Slot::seems_to_hang(Instant now) const {
 // Requires: the retry, if any, has been planned.
 void Slot::note_fault(std::string sentence, Instant now) {
   fault_ = std::move(sentence);
-  fault_counts_until_ = std::max(publish_at_.value_or(now), now) + timing::fault_outlasts_retry;
+  fault_counts_until_ = std::max(attempt_at_.value_or(now), now) + timing::fault_outlasts_retry;
   fault_lasts_ = true;
 }
 
@@ -222,10 +182,6 @@ bool Slot::waits_for_store() const {
 }
 
 std::string Slot::waiting_for() const {
-  if (seems_lost_ && !filled_) {
-    return "A task of this job does not reach the idle workers, and is being sent again; check the "
-           "NATS servers and the network.";
-  }
   if (!seems_to_hang_) return fault_lasts_ ? fault_ : "";
   return "The workers that have one task of this job seem to hang; check the store and their "
          "disks.";
@@ -250,7 +206,8 @@ bool Slot::needs_backup(const Review& at) const {
 
 // A lead without the store gets a backup only if its siblings show that others can reach it.
 bool Slot::asks_for_backup(const Holder& holder, const Review& at) const {
-  if (holder.latest.is_waiting && at.now - holder.since > timing::longest_wait_in_worker + at.slack)
+  if (holder.latest.is_waiting &&
+      at.now - holder.since > timing::longest_wait_in_worker(is_calm_) + at.slack)
     return true;
   return holder.latest.is_stalled || (holder.latest.lacks_store && at.siblings && !is_leaf_);
 }
@@ -269,25 +226,23 @@ bool Slot::missed_heartbeats(const Holder& holder, const Review& at) {
 // A query's leaves are too unequal for the first, since some are remembered.
 // A lead is never a straggler, because it asks for backups of its own slow parts.
 bool Slot::is_straggler(const Holder& holder, const Review& at) const {
-  if (!is_leaf_) return false;
-  const Duration held = at.now - holder.since;
+  if (!is_leaf_ || (!holder.has_spoken() && holder.quiet_for > Duration{})) return false;
+  if (!is_query_ && holder.latest.is_waiting) return false;
+  const Duration held = at.now - (is_query_ ? holder.since : holder.began);
   const Duration limit =
       seems_to_hang_ ? timing::stuck_limit_after_a_hang + at.slack : timing::stuck_limit;
-  return at.siblings && !is_direct_
+  return at.siblings && !is_query_
              ? held > timing::straggler_after(at.siblings->usual_run) + at.slack
              : std::min(held, at.now - advanced_) > limit;
 }
 
 void Slot::retry_at(Instant when) {
   ++retries_;
-  publish_at_ = when;
+  attempt_at_ = when;
 }
 
-// A worker that took a spare copy may have to fetch the leaf. So one more worker is let in, which
-// may be from the pool and finish first.
 bool Slot::has_room_for(const std::string& worker) const {
-  const size_t room = holders_wanted_ + (is_leaf_ && spare_copies_ > 0 ? 1 : 0);
-  return holders_.contains(worker) || holders_.size() < room;
+  return holders_.contains(worker) || holders_.size() < holders_wanted_;
 }
 
 // A leaf that waits in two workers runs on whichever starts it first.
@@ -311,9 +266,11 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
       holders_.try_emplace(heartbeat.worker, Holder{.since = now, .heard = now}).first->second;
   longest_gap_ = std::max(longest_gap_, now - holder.heard);
   holder.heard = now;
+  if (heartbeat.is_waiting || holder.latest.is_waiting) holder.began = now;
   const bool has_advanced = heartbeat.cells_done > holder.latest.cells_done;
   holder.latest = heartbeat;
   if (holder.credit) {
+    holder.credit->on_acceptance();
     holder.credit->on_load(heartbeat.load);
     if (heartbeat.is_stalled || heartbeat.is_fetching ||
         now - holder.advanced > timing::stuck_limit)
@@ -338,6 +295,7 @@ bool Slot::take_wish_for_body(const std::string& worker, Instant now, Duration l
 
 void Slot::on_hand_back(const HandBack& back, Instant now) {
   if (back.is_busy) {
+    ++times_refused_;
     const auto holder = holders_.extract(back.worker);
     if (holder && holder.mapped().credit) holder.mapped().credit->on_busy();
   } else if (drop_for_setback(back.worker, timing::strikes_for_silence)) {
@@ -372,10 +330,11 @@ Duration Slot::fill(const std::string& worker, Instant now) {
   const auto found = holders.find(worker);
   if (found == holders.end()) return {};
   const Holder& winner = found->second;
-  const Duration took = now - winner.since;
+  const Duration took = now - (is_query_ ? winner.since : winner.began);
   if (winner.credit) winner.credit->on_answer();
   for (const auto& [other, loser] : holders) {
-    if (loser.credit && now - loser.since > 2 * took) loser.credit->set_worker_aside();
+    if (loser.credit && (is_query_ || !loser.latest.is_waiting) && now - loser.since > 2 * took)
+      loser.credit->set_worker_aside();
   }
   longest_gap_ = std::max(longest_gap_, now - winner.heard);
   return took;

@@ -16,31 +16,35 @@ namespace patchcensus {
 
 // How long the lead's other parts took. It is known once half of them are done.
 struct SiblingTimes {
-  Duration usual_wait{};   // From publishing to the answer.
   Duration usual_run{};    // From a worker taking it to the answer.
   Duration longest_gap{};  // Between two heartbeats of a worker that turned out to be alive.
 };
 
 class Slot {
  public:
-  // A task's home is its pool's queue, or one that all workers pull.
-  enum class Publish { no, home, home_again, next_pool, spare, spare_and_busy };
+  struct Kind {
+    bool is_leaf = true;
+    bool needs_cache = false;
+    bool is_query = false;
+    bool is_calm = false;  // As in timing.h.
+  };
 
-  Slot(bool is_leaf, bool needs_cache, bool is_direct, uint64_t job_hash, Instant now)
-      : is_leaf_(is_leaf),
-        needs_cache_(needs_cache),
-        is_direct_(is_direct),
+  Slot(Kind kind, uint64_t job_hash, Instant now)
+      : is_leaf_(kind.is_leaf),
+        needs_cache_(kind.needs_cache),
+        is_query_(kind.is_query),
+        is_calm_(kind.is_calm),
         job_hash_(job_hash),
-        publish_at_(now) {}
+        attempt_at_(now) {}
 
-  // Where the task should be published now, if anywhere. Call it often.
-  [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
-                               Duration lag = {}, bool has_idle_workers = false);
+  // Whether a further attempt begins now. Call it often.
+  [[nodiscard]] bool review(Instant now, const std::optional<SiblingTimes>& siblings,
+                            Duration lag = {});
 
-  // These six are for a task that goes direct. It wants a worker while is_in_queue().
   void on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now);
   [[nodiscard]] std::optional<uint32_t> setbacks_of(const std::string& worker) const;
-  [[nodiscard]] bool avoids_its_pool() const { return spare_copies_ > 0; }
+  [[nodiscard]] bool avoids_its_pool() const { return avoids_its_pool_; }
+  [[nodiscard]] uint32_t times_refused() const { return times_refused_; }
   [[nodiscard]] bool suspects_its_lane() const { return times_unheard_ % 2 == 1; }
   [[nodiscard]] bool waits_in_a_worker() const;
   [[nodiscard]] bool is_with_a_sick_worker(Instant now) const;
@@ -57,7 +61,6 @@ class Slot {
   [[nodiscard]] bool take_wish_for_body(const std::string& worker, Instant now, Duration lag);
 
   void on_hand_back(const HandBack& back, Instant now);
-  void on_referred(Instant now) { referred_ = now; }
   void on_failure(const Failure& failure, Instant now);
 
   // Returns how long that worker held the task.
@@ -68,22 +71,9 @@ class Slot {
 
   [[nodiscard]] bool has_lost_workers() const { return deaths_ > 0 || !dead_workers_.empty(); }
   [[nodiscard]] bool is_filled() const { return filled_; }
-  [[nodiscard]] bool is_in_queue() const {
-    return !filled_ && !publish_at_ && holders_.size() < holders_wanted_;
+  [[nodiscard]] bool wants_a_worker() const {
+    return !filled_ && !attempt_at_ && holders_.size() < holders_wanted_;
   }
-
-  [[nodiscard]] bool is_untaken_since(Instant then) const {
-    return is_in_queue() && holders_.empty() && attempt_began_ <= then;
-  }
-
-  // How many pools beyond its own the latest copy for busy workers goes. Its own may be the
-  // trouble.
-  [[nodiscard]] uint32_t pools_to_skip() const {
-    return spare_copies_ - timing::copies_for_idle_workers_only - (retries_ > 0 ? 0 : 1);
-  }
-
-  // The same for an attempt that goes to the next pool.
-  [[nodiscard]] uint32_t pools_tried() const { return outages_ - timing::outages_in_own_pool; }
 
   [[nodiscard]] const std::optional<Error>& hopeless() const { return hopeless_; }
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
@@ -104,13 +94,16 @@ class Slot {
     Instant heard;
     Heartbeat latest;
     Instant advanced = since;
+    Instant began = since;  // Or when it last said that the task waits its turn.
+    Duration quiet_for{};   // Before its first word.
     Instant body_due = since;
     uint32_t bodies_sent = 0;
-    std::shared_ptr<Dispatcher::Credit> credit;  // If we chose it.
+    std::shared_ptr<Dispatcher::Credit>
+        credit;  // Null if we had given it up, and it spoke after all.
 
     [[nodiscard]] bool has_spoken() const { return !latest.worker.empty(); }
     [[nodiscard]] Duration announced_period() const {
-      return std::chrono::milliseconds(latest.next_in_ms);
+      return has_spoken() ? std::chrono::milliseconds(latest.next_in_ms) : quiet_for;
     }
   };
 
@@ -119,15 +112,9 @@ class Slot {
     Instant now;
     std::optional<SiblingTimes> siblings;
     Duration slack{};  // Added to every wait for a message.
-    bool has_idle_workers = false;
   };
 
-  [[nodiscard]] Publish publish_attempt(Instant now);
-  [[nodiscard]] Publish publish_copy_if_due(const Review& at);
-  [[nodiscard]] bool is_late_in_queue(const Review& at) const;
-  [[nodiscard]] bool is_spare_copy_due(const Review& at) const;
-  [[nodiscard]] bool waits_beside_idle_workers(const Review& at) const;
-
+  void begin_attempt();
   void drop_unheard_holders(const Review& at);
   bool drop_for_setback(const std::string& worker, uint32_t strikes);
   void replace_dead_holders(const Review& at);
@@ -149,24 +136,22 @@ class Slot {
 
   bool is_leaf_;
   bool needs_cache_;
-  bool is_direct_;
+  bool is_query_;
+  bool is_calm_;
   uint64_t job_hash_;
   Duration longest_gap_{};
   bool filled_ = false;
   std::map<std::string, Holder> holders_;
   size_t holders_wanted_ = 1;
-  std::map<std::string, uint32_t> setbacks_;  // Of the workers that we chose.
+  std::map<std::string, uint32_t> setbacks_;  // By worker.
   uint32_t times_unheard_ = 0;
   uint32_t hedges_ = 0;
 
-  std::optional<Instant> publish_at_;  // When the next attempt is due.
-  Instant attempt_began_;
-  Instant published_;
-  std::optional<Instant> referred_;  // When this attempt left its queue for a partner.
-  bool is_repeated_ = false;         // This attempt has gone to its home queue twice.
-  bool pool_lacks_store_ = false;    // One of its workers has said so.
+  std::optional<Instant> attempt_at_;  // When the next attempt is due.
+  bool pool_lacks_store_ = false;      // One of its workers has said so.
   bool pool_may_hang_ = false;
-  uint32_t spare_copies_ = 0;
+  bool avoids_its_pool_ = false;
+  uint32_t times_refused_ = 0;  // As a spare task.
   uint32_t retries_ = 0;
   uint32_t outages_ = 0;  // That workers have reported.
   uint32_t deaths_ = 0;   // Presumed. They slow the retries, and never end them.
@@ -175,7 +160,6 @@ class Slot {
   uint64_t stored_bytes_ = 0;  // All holders write the same objects.
   Instant advanced_;  // When any holder last did, showed life, or was only waiting its turn.
   bool seems_to_hang_ = false;
-  bool seems_lost_ = false;
   std::string fault_;  // The latest.
   Instant fault_counts_until_;
   bool fault_lasts_ = false;

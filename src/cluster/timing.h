@@ -41,48 +41,14 @@ inline constexpr Duration young_heartbeat_every = 25ms;
   return 4 * lag;
 }
 
-// A task that no worker has taken (Slot)
+// The tasks of a busy driver are calm: most of them answer before their first heartbeat is due.
+// With 25 ms, a job of a burst took 310 messages in place of 155 [one-dispatcher].
+inline constexpr Duration calm_heartbeat_every = 500ms;
 
-// It is late compared with the other parts, half of which were done after `usual_wait`.
-[[nodiscard]] constexpr Duration late_after(Duration usual_wait) {
-  return 2 * usual_wait + 50ms;
-}
+// A task's body
 
-// When a copy first goes to the spare queue, if any worker can run the task equally well.
-inline constexpr Duration spare_copy_after = 250ms;
-
-// The same for a leaf that only its pool has cached. At 250 ms, a burst of 250 jobs took 23.8 s,
-// because workers left their own pools to fetch others' leaves. At 1.5 s it took 8.8 s [dispatch].
-inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
-
-// Further copies replace a task that the lane lost, and each waits four times as long as the last.
-// On a cluster that had shrunk, 4,900 tasks once left 40,000 copies to drain [simulation].
-[[nodiscard]] constexpr Duration next_spare_copy_after(uint32_t copies) {
-  return std::min<Duration>(500ms * (int64_t{1} << std::min(2 * copies, 20U)), 20min);
-}
-
-// An idle worker would have taken a spare copy at once, so beside one the copies do not pile up:
-// they are being lost [bug-h102-lost-pulls].
-inline constexpr Duration longest_wait_beside_idle_workers = 10s;
-
-// Only idle workers pull the spare queue, and a busy cluster has none. So from the third copy on,
-// about 11 s after the task, one also goes to a queue that busy workers pull.
-inline constexpr uint32_t copies_for_idle_workers_only = 2;
-
-// Each pull request of a closed connection swallows one delivery, so a queue may take a minute to
-// reach a living worker. The task then goes straight to one with a free core [one-dispatcher].
-[[nodiscard]] constexpr Duration pass_the_queue_after(bool urgent) {
-  return urgent ? 1s : 3s;
-}
-
-// A referred task passes a few partners, each of whom looks into its cache.
-inline constexpr Duration referral_timeout = 2s;
-
-// A task's request and attachment wait in the queue only if they are this small together. A task
-// may get several copies, and a worker must ask the lead about each of those anyway.
-[[nodiscard]] constexpr size_t most_body_bytes_in_queue(bool is_copy) {
-  return is_copy ? 256 : 2048;
-}
+// A task that may well be handed back carries no more than this.
+inline constexpr size_t small_body_bytes = 2048;
 
 // A worker asks with every heartbeat, and a large body takes a while.
 inline constexpr Duration send_body_again_after = 1s;
@@ -104,10 +70,11 @@ inline constexpr Duration send_body_again_after = 1s;
   return urgent ? 50ms : 500ms;
 }
 
-// A leaf spills once it has waited about as long as a worker without its files would take.
+// A leaf spills once it has waited about as long as a worker without its files would take. At 250
+// ms for cached leaves too, a burst of 250 jobs took 23.8 s in place of 8.8 [dispatch].
 [[nodiscard]] constexpr Duration spill_after(bool urgent, bool needs_cache) {
   if (urgent) return needs_cache ? 100ms : 0ms;
-  return needs_cache ? spare_copy_of_cached_leaf_after : spare_copy_after;
+  return needs_cache ? 1500ms : 250ms;
 }
 
 // Such leaves spilled after 1.5 s, or got backups. Without their index, those kept workers busy, so
@@ -131,6 +98,15 @@ inline constexpr Duration spill_of_indexed_leaf_after = 5s;
 [[nodiscard]] constexpr Duration first_word_within(uint32_t times_unheard) {
   return 150ms * (int64_t{1} << std::min(times_unheard / 2, 4U));
 }
+
+// After so many, the job says that its tasks reach nobody.
+inline constexpr uint32_t times_unheard_to_say_so = 6;
+
+// A job's late leaf is offered to workers who may have a free core. Each refusal doubles a
+// process's pause between such offers, and each acceptance halves it. Or a full cluster would drown
+// in them.
+inline constexpr Duration shortest_pause_of_offers = 4ms;
+inline constexpr Duration longest_pause_of_offers = 500ms;
 
 // A larger body would be late for that, so it is sent once the worker asks for it.
 inline constexpr size_t most_body_bytes_with_task = 1 << 20;
@@ -177,7 +153,9 @@ inline constexpr Duration forget_worker_after = 1min;
 
 // A leaf that has waited this long for its turn in a worker is offered to another. One of 0.2 ms
 // once waited 2.7 s behind long ones, while other workers were idle [sharing-workers].
-inline constexpr Duration longest_wait_in_worker = 250ms;
+[[nodiscard]] constexpr Duration longest_wait_in_worker(bool is_calm) {
+  return is_calm ? 1000ms : 250ms;
+}
 
 // Work that gives no sign of life for this long is presumed to hang.
 inline constexpr Duration stuck_limit = hang_limit;
@@ -217,7 +195,7 @@ inline constexpr size_t most_workers_per_task = 3;
                             1s * std::clamp(retries / 10, 1U, 15U));
 }
 
-// After more outages than this, a leaf goes to each pool in turn. All the workers of its own may
+// After more outages than this, a leaf leaves its pool. All the workers of its own may
 // have lost the store or an import's source, as a pool has only three to six.
 inline constexpr uint32_t outages_in_own_pool = 2;
 
@@ -235,7 +213,7 @@ inline constexpr Duration longest_delay_after_deaths = 30s;
 }
 
 // A fault counts against its job until the retry has had this long to meet it again. After that,
-// the retry is waiting in a queue or computing, and nothing shows that the fault still lasts.
+// the retry is waiting its turn or computing, and nothing shows that the fault still lasts.
 inline constexpr Duration fault_outlasts_retry = 3s;
 
 // Between two attempts at a step of a lead's or a driver's own, such as opening the map.
@@ -252,8 +230,8 @@ inline constexpr Duration longest_drain = 2s;
 // A shorter answer stays on its job's lane, where the loss of another lane cannot touch it.
 inline constexpr size_t long_answer_bytes = 8 << 10;
 
-// After a leaf, the spare queue is pulled only once the worker's own pools have had time to answer.
-inline constexpr Duration pull_spare_queue_after = 10ms;
+// A core that has only just become free is about to get its own pool's next leaf.
+inline constexpr Duration take_spare_tasks_after = 10ms;
 
 // Nobody else would call off the tasks of a dead lead [simulation]. So a worker asks this often
 // whether a task is still wanted, and drops it if the lead does not say so in time.
@@ -268,9 +246,6 @@ inline constexpr Duration expect_more_tasks_for = 3s;
 
 // Well within the time that a crashed process has left to report (node/last_words.h).
 inline constexpr Duration look_for_a_crash_every = 100ms;
-
-// A worker that fails at once would otherwise take and fail every task in that task's queue.
-inline constexpr Duration pause_after_failure = 300ms;
 
 // A leaf that was stopped for lack of memory has come back by then, unless it went elsewhere.
 inline constexpr Duration forget_stopped_job_after = 1min;

@@ -11,12 +11,6 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
       settings_(std::move(settings)),
       leads_(runtime),
       loader_(runtime, settings_.name, settings_.cores),
-      referrals_(runtime, loader_,
-                 {.take = std::bind_front(&Worker::take, this),
-                  .on_sent = [this] { carry_on(); },
-                  .holds = [this](const Task& task) { return find(task) != nullptr; },
-                  .keeps_away = std::bind_front(&Worker::keeps_away, this),
-                  .backlog = [this] { return backlog(); }}),
       unsent_(decode_death_note(settings_.last_lifes_note, settings_.kernel_kills())) {
   announce();
 }
@@ -30,20 +24,17 @@ std::shared_ptr<const TaskScope> Worker::Held::share_scope() {
 }
 
 void Worker::announce() {
-  for (const auto& [lane, pulls] : pulls_) {
+  for (const Lane lane : runtime_.lanes_up) {
     send_presence(lane);
   }
   runtime_.loop.after(timing::presence_every, [this] { announce(); });
 }
 
 void Worker::send_presence(Lane lane) {
-  const Instant now = runtime_.loop.now();
-  if (leaving_ || has_tasks() || !running_leaves_.empty()) without_tasks_since_ = now;
-  const bool is_idle = now - without_tasks_since_ > timing::presence_every;
   runtime_.engine.send(
       lane, control_address,
       encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number, share_,
-                      news_checksum_, settings_.cores, loader_.warmth(), is_idle, takes_queries_}));
+                      news_checksum_, settings_.cores, loader_.warmth(), takes_queries_}));
 }
 
 void Worker::leave() {
@@ -65,7 +56,7 @@ void Worker::hand_back_if(const std::function<bool(const Held&)>& condition) {
                          encode(HandBack{runtime_.address, held.task.ticket}));
     return true;
   });
-  for (const auto& [lane, pulls] : pulls_) {
+  for (const Lane lane : runtime_.lanes_up) {
     send_presence(lane);
   }
 }
@@ -75,9 +66,6 @@ void Worker::drain(std::function<void()> done) {
   if (std::exchange(is_draining_, true)) return leave();
   when_drained_ = std::move(done);
   takes_queries_ = false;
-  for (auto& [lane, pulls] : pulls_) {
-    for (const Queue queue : std::exchange(pulls, {})) runtime_.engine.stop_pulling(lane, queue);
-  }
   hand_back_if([&](const Held& held) {
     return hangs(held) || (!held.watch && (!held.lead || held.task.order.form == OrderForm::job));
   });
@@ -87,15 +75,11 @@ void Worker::drain(std::function<void()> done) {
 void Worker::come_back() {
   if (is_draining_ || !std::exchange(leaving_, false)) return;
   takes_queries_ = false;
-  for (const auto& [lane, pulls] : pulls_) send_presence(lane);
-  pull_what_we_can();
+  for (const Lane lane : runtime_.lanes_up) send_presence(lane);
 }
 
 void Worker::on_lane_up(Lane lane) {
-  pulls_[lane] = {};
-  without_tasks_since_ = runtime_.loop.now();
   runtime_.lanes_up.insert(lane);
-  pull_what_we_can();
   send_presence(lane);
   std::erase_if(unsent_, [&](const UnsentMessage& message) {
     if (message.lane == lane) runtime_.engine.send(lane, message.address, message.bytes);
@@ -106,7 +90,6 @@ void Worker::on_lane_up(Lane lane) {
 // Messages may have been lost, so the tasks from that lane are dropped. Their leads will notice the
 // silence and ask again.
 void Worker::on_lane_down(Lane lane) {
-  pulls_.erase(lane);
   runtime_.lanes_up.erase(lane);
   for (const Lane other : runtime_.lanes_up)
     runtime_.engine.send(other, control_address, encode(LaneLost{settings_.name, lane}));
@@ -116,7 +99,7 @@ void Worker::on_lane_down(Lane lane) {
 void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
-  if (auto* task = std::get_if<Task>(&*message)) return on_direct_task(lane, std::move(*task));
+  if (auto* task = std::get_if<Task>(&*message)) return on_task(lane, std::move(*task));
   if (const auto* decision = std::get_if<Decision>(&*message)) return on_decision(*decision);
   if (auto* body = std::get_if<TaskBody>(&*message)) return on_body(*body);
   if (const auto* assignment = std::get_if<Assignment>(&*message)) {
@@ -127,9 +110,6 @@ void Worker::on_message(Lane lane, std::string bytes) {
     return settings_.expect_stamp(stamp->key, /*is_newest=*/true);
   }
   if (const auto* found = std::get_if<ProbeFound>(&*message)) return write_check_.on_found(*found);
-  if (auto* referral = std::get_if<Referral>(&*message)) {
-    return referrals_.on_referral(lane, std::move(*referral));
-  }
   leads_.deliver(lane, *message);
   update_death_note();
   if (tick_due_ > runtime_.loop.now() + timing::look_for_a_crash_every) plan_tick();
@@ -142,19 +122,9 @@ void Worker::on_assignment(const Assignment& assignment) {
   if (assignment.share == share_ && news_checksum == news_checksum_) return;
   news_checksum_ = news_checksum;
   loader_.on_assignment(assignment);
-  referrals_.on_assignment(assignment);
   const PoolShare old = std::exchange(share_, assignment.share);
   if (old == share_) return;
-  for (auto& [lane, pulls] : pulls_) {
-    for (const uint32_t pool : old.seats) {
-      for (uint32_t flow = 0; flow < flows && !share_.own_pools().contains(pool); ++flow) {
-        const Queue queue = queue_of_pool(pool, flow);
-        if (pulls.erase(queue) > 0) runtime_.engine.stop_pulling(lane, queue);
-      }
-    }
-    send_presence(lane);
-  }
-  pull_what_we_can();
+  for (const Lane lane : runtime_.lanes_up) send_presence(lane);
 }
 
 void Worker::note_busy_users() const {
@@ -168,18 +138,14 @@ void Worker::note_busy_users() const {
   }
 }
 
-// A lead that does not say whether it still wants a task is presumed dead. It is remembered, since
-// it may have left more tasks in a queue, and each would hold a core for as long again.
+// A lead that does not say whether it still wants a task is presumed dead. Its tasks have all come
+// by then, so they all go within one timeout.
 void Worker::drop_tasks_of_dead_leads() {
-  constexpr size_t most_silent_leads = 1024;
-  if (silent_leads_.size() > most_silent_leads) silent_leads_.clear();
   const Instant now = runtime_.loop.now();
   release_if([&](const Held& held) {
     const Duration timeout =
         timing::lead_timeout(held.may_start) + timing::slack_for(runtime_.engine.lag(held.lane));
-    if (now - held.confirmed <= timeout) return false;
-    silent_leads_.insert(held.task.reply_to);
-    return true;
+    return now - held.confirmed > timeout;
   });
 }
 
@@ -228,7 +194,7 @@ void Worker::tick() {
   drop_tasks_of_dead_leads();
 }
 
-// Starts whatever can start, and asks for more.
+// Starts whatever can start.
 void Worker::carry_on() {
   const Instant soon = runtime_.loop.now() + timing::expect_more_tasks_for;
   has_tasks_until_ = held_.empty() ? std::min(has_tasks_until_.load(), soon) : Instant::max();
@@ -245,19 +211,15 @@ void Worker::carry_on() {
   }
   update_death_note();
   plan_tick();
-  pull_what_we_can();
   if (when_drained_ && held_.empty()) runtime_.loop.after({}, std::exchange(when_drained_, {}));
 }
 
 void Worker::start_if_it_may(Held& held) {
-  if (held.watch || held.lead || !held.may_start || held.task.lacks_body) return;
+  if (held.watch || held.lead || held.task.lacks_body) return;
   if (!write_check_.lets_start(held.task.order)) return;
-  if (held.task.branch.is_leaf()) return start_leaf_if_it_may(held);
-  if (!held.is_put_aside) start_lead(held);
-}
-
-void Worker::carry_on_after(Duration delay) {
-  runtime_.loop.after(delay, [this] { carry_on(); });
+  if (!held.task.branch.is_leaf()) return held.is_put_aside ? void() : start_lead(held);
+  start_leaf_if_it_may(held);
+  if (held.watch) let_other_users_pass(held);
 }
 
 Duration Worker::silence_of(const Held& held) const {
@@ -277,7 +239,6 @@ void Worker::begin_hung_tasks_again() {
 }
 
 // To its lead this is an outage, so it says what the job waits for, and turns to other pools.
-// The spare queue is for idle workers, and this one is idle for the wrong reason.
 bool Worker::gives_back_for_hung_reads(const Held& held) {
   const bool has_begun = held.watch || held.lead || held.is_put_aside || held.hangs > 0;
   if (has_begun || !held.may_start || !keeps_away(held.task.order)) return false;
@@ -287,7 +248,6 @@ bool Worker::gives_back_for_hung_reads(const Held& held) {
                                 settings_.name)};
   runtime_.engine.send(held.lane, held.task.reply_to,
                        encode(Failure{runtime_.address, held.task.ticket, error}));
-  if (held.queue < queue_of_pool(0)) pause_pulling(held.queue);
   return true;
 }
 

@@ -1,4 +1,4 @@
-// A worker's logic. It pulls tasks from every lane, runs leaves on all its cores (sharing.h), and
+// A worker's logic. It takes tasks on every lane, runs leaves on all its cores (sharing.h), and
 // leads any number of branches meanwhile. It keeps nothing that anyone would miss.
 #pragma once
 
@@ -8,7 +8,6 @@
 #include "cluster/death_note.h"
 #include "cluster/hung_leaves.h"
 #include "cluster/lead.h"
-#include "cluster/referral.h"
 #include "cluster/shard_loader.h"
 #include "cluster/sharing.h"
 #include "cluster/write_check.h"
@@ -85,7 +84,6 @@ class Worker final : public EngineListener {
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override;
   void on_message(Lane lane, std::string bytes) override;
-  void on_task(Lane lane, Delivery delivery) override;
 
  private:
   // A leaf has no place among running_leaves_ while it hangs. Nor has that of a small query while
@@ -98,7 +96,6 @@ class Worker final : public EngineListener {
 
   struct Held {
     Lane lane = 0;
-    Queue queue = 0;
     Task task;
     Instant came;
     bool may_start = false;
@@ -139,7 +136,6 @@ class Worker final : public EngineListener {
   void tick();
   void carry_on();
   void start_if_it_may(Held& held);
-  void carry_on_after(Duration delay);
   [[nodiscard]] Duration silence_of(const Held& held) const;
   [[nodiscard]] bool hangs(const Held& held) const {
     return silence_of(held) > (held.step ? held.step->limit : timing::stuck_limit);
@@ -155,17 +151,12 @@ class Worker final : public EngineListener {
   void on_decision(const Decision& decision);
   [[nodiscard]] bool has_room_for_body(const Held& held) const;
   void on_body(TaskBody& body);
-  void on_direct_task(Lane lane, Task task);
+  void on_task(Lane lane, Task task);
+  void let_other_users_pass(const Held& started);
   [[nodiscard]] bool has_core_for_spare(const Order& order) const;
   [[nodiscard]] uint32_t load_like(const Order& order) const;
-  void take(Lane lane, Queue queue, Task task);
   [[nodiscard]] Held* find(const Task& task);
-  [[nodiscard]] uint32_t backlog() const;
   [[nodiscard]] bool is_mostly_idle(size_t leaves) const { return 2 * leaves < settings_.cores; }
-  [[nodiscard]] HeldLeaves held_leaves() const;
-  [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
-  void pull_what_we_can();
-  void pause_pulling(Queue queue);
 
   // worker_reports.cpp
   [[nodiscard]] bool would_be_blamed(const Held& held) const;
@@ -201,11 +192,9 @@ class Worker final : public EngineListener {
   WorkerSettings settings_;
   Leads leads_;
   ShardLoader loader_;
-  Referrals referrals_;
   WriteCheck write_check_{runtime_, {[this] { carry_on(); }, settings_.set_refusal}};
   PoolShare share_;
   uint64_t news_checksum_ = 0;
-  std::map<Lane, std::set<Queue>> pulls_;  // For each lane that is up, the pulls that stand.
   Holdings held_;
   std::list<Order>
       running_leaves_;  // Even those that have been called off, but none that has hung.
@@ -236,10 +225,7 @@ class Worker final : public EngineListener {
   std::string death_note_;
   std::vector<UnsentMessage> unsent_;  // From its last life, until their lanes are up.
   Instant idle_since_;
-  Instant without_tasks_since_;  // Or since it could first have got one.
   std::atomic<Instant> has_tasks_until_{Instant::min()};
-  std::map<Queue, Instant> paused_until_;
-  std::set<std::string> silent_leads_;  // By address, until they decide on a task again.
 };
 
 }  // namespace patchcensus

@@ -21,6 +21,7 @@ void Worker::start_lead(Held& held) {
   held.lead = leads_.start(held.lane, held.task.order, held.task.plan, held.task.branch, on_end,
                            std::make_shared<LivePools>(held.task.pools), held.share_scope());
   held.lead->passes_so_far = held.passes_so_far;
+  held.lead->turn = held.task.turn;
 }
 
 // They get half of the limit on all tasks, which leaves room for any one task below the ceiling.

@@ -185,10 +185,7 @@ void Worker::leave_place(LeafPlace& place, const Order& order) {
   end_fetching(place, order);
   const auto leaf = std::exchange(place.running, std::nullopt);
   if (!leaf) return;
-  if (!is_mostly_idle(running_leaves_.size())) {
-    idle_since_ = runtime_.loop.now();
-    carry_on_after(timing::pull_spare_queue_after);
-  }
+  if (!is_mostly_idle(running_leaves_.size())) idle_since_ = runtime_.loop.now();
   running_leaves_.erase(*leaf);
 }
 

@@ -59,7 +59,9 @@ void Worker::report_crash() {
 
 void Worker::send_heartbeat(Held& held) {
   const Instant now = runtime_.loop.now();
-  const Duration period = timing::heartbeat_period(now - held.came, runtime_.engine.lag(held.lane));
+  Duration period = timing::heartbeat_period(now - held.came, runtime_.engine.lag(held.lane));
+  if (is_calm(held.task.order, held.task.plan) && held.may_start)
+    period = std::max(period, timing::calm_heartbeat_every);
   held.heartbeat_due = now + period;
   Heartbeat heartbeat{runtime_.address, held.task.ticket};
   heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
@@ -107,7 +109,7 @@ Lane Worker::lane_for_answer(const Held& held, size_t size_bytes) const {
   if (lanes.empty() || !is_long) return held.lane;
   const Lane lane = lanes[held.task.ticket.part % lanes.size()];
   const bool is_fit =
-      pulls_.contains(lane) &&
+      runtime_.lanes_up.contains(lane) &&
       runtime_.engine.lag(lane) <= runtime_.engine.lag(held.lane) + timing::young_heartbeat_every;
   return is_fit ? lane : held.lane;
 }
@@ -115,8 +117,8 @@ Lane Worker::lane_for_answer(const Held& held, size_t size_bytes) const {
 void Worker::report(const Held& held, Result<Product> outcome) {
   const Task& task = held.task;
   if (outcome) {
-    spdlog::debug("job {}, leaves {}+{} from queue {}: done {} us after it came, in {} us of CPU",
-                  task.order.job_id, task.branch.first_leaf, task.branch.leaves, held.queue,
+    spdlog::debug("job {}, leaves {}+{}: done {} us after it came, in {} us of CPU",
+                  task.order.job_id, task.branch.first_leaf, task.branch.leaves,
                   (runtime_.loop.now() - held.came).count(), outcome->effort.cpu_microseconds);
     const Lane lane = lane_for_answer(held, outcome->bytes.size());
     return runtime_.engine.send(
@@ -132,8 +134,6 @@ void Worker::report(const Held& held, Result<Product> outcome) {
   const bool is_final = is_too_large || (held.lead && held.lead->has_given_up());
   runtime_.engine.send(held.lane, task.reply_to,
                        encode(Failure{runtime_.address, task.ticket, outcome.error(), is_final}));
-  if (is_final) return;  // That is the job's fault, and any user can bring it about.
-  pause_pulling(held.queue);
 }
 
 }  // namespace patchcensus

@@ -27,7 +27,7 @@ constexpr uint64_t most_unhandled_bytes = 2 << 20;
 
 uint64_t bytes_of(const std::vector<LaneEvent>& events) {
   uint64_t bytes = events.size() * sizeof(LaneEvent);
-  for (const LaneEvent& event : events) bytes += event.bytes.size() + event.delivery.task.size();
+  for (const LaneEvent& event : events) bytes += event.bytes.size();
   return bytes;
 }
 
@@ -56,7 +56,6 @@ void abandon(int socket) {
 
 LaneThread::LaneThread(const NatsSettings& settings, Lane lane, std::unique_ptr<NatsDialer> dialer)
     : settings_(settings),
-      lane_(lane),
       url_(settings.lane_urls[lane]),
       dialer_(std::move(dialer)),
       wake_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -131,9 +130,9 @@ void LaneThread::run() {
 }
 
 Result<> LaneThread::connect_and_serve() {
-  const std::string name = fmt::format("{:016x}.{:016x}", id_, random_());
+  const std::string name = fmt::format("{:016x}.{:016x}", random_(), random_());
   TRY_ASSIGN(const auto connection, dialer_->dial(Session::subjects(settings_, name)));
-  Session session(*connection, settings_, lane_, name, jittered(typical_pull_expiry, random_));
+  Session session(*connection, settings_, name);
   set_socket(connection->socket());
   Result<> outcome = stopping_ ? Result<>() : serve(*connection, session);
   abandon(connection->socket());
@@ -169,12 +168,12 @@ Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
       bytes_before_pings_.push_back(connection.departed_bytes());
       ping_at = next_beat(now, ping_period);
     }
-    const Instant due = std::min(session.advance(now), ping_at);
+    session.advance(now);
     unechoed_bytes_ = connection.published_bytes() - echoed_bytes_;
     TRY(connection.write());
     const bool may_read = was_last || unhandled_bytes_ <= most_unhandled_bytes;
     if (!may_read) ++signs_of_life_;  // That silence is not the server's.
-    if (wait(connection.socket(), may_read, connection.has_unwritten(), due))
+    if (wait(connection.socket(), may_read, connection.has_unwritten(), ping_at))
       TRY(listen(connection, session));
   }
 }

@@ -65,7 +65,6 @@ class LaneThread {
   void set_socket(int socket);
 
   const NatsSettings& settings_;
-  const Lane lane_;
   const std::string url_;
   const std::unique_ptr<NatsDialer> dialer_;
   const int wake_descriptor_;
@@ -86,7 +85,6 @@ class LaneThread {
   // The thread's own.
   Report report_;
   std::mt19937_64 random_;
-  const uint64_t id_ = random_();  // The first word of each session's name.
   bool up_ = false;
   std::deque<uint64_t> bytes_before_pings_;  // For each ping that is on its way.
   uint64_t echoed_bytes_ = 0;

@@ -20,9 +20,6 @@ constexpr int sip_bytes = 64 << 10;
 constexpr int connect_timeout_ms = 2'000;
 constexpr uint16_t usual_port = 4222;
 
-constexpr int notices_per_subscription = 2;
-constexpr std::chrono::seconds renew_notices_after(20);  // In case one was lost.
-
 template <class T, void (*destroy)(T*)>
 using Owned = std::unique_ptr<T, std::integral_constant<void (*)(T*), destroy>>;
 
@@ -103,12 +100,7 @@ class Connection final : public NatsConnection {
         if (natsSubscription_NextMsg(&message, subscription.handle.get(), 0) != NATS_OK) continue;
         const Owned<natsMsg, natsMsg_Destroy> owned(message);
         take(incoming_from(message));
-        ++subscription.messages;
       }
-      if (subscription.subject.starts_with(notice_prefix) &&
-          (subscription.messages >= notices_per_subscription ||
-           std::chrono::steady_clock::now() > subscription.since + renew_notices_after))
-        TRY(subscribe(subscription));
     }
     return check_open();
   }
@@ -117,22 +109,15 @@ class Connection final : public NatsConnection {
   struct Subscription {
     std::string subject;
     Owned<natsSubscription, natsSubscription_Destroy> handle;
-    uint64_t messages = 0;
-    std::chrono::steady_clock::time_point since;
   };
 
   Result<> subscribe(Subscription& subscription) {
-    subscription.handle.reset();
     natsSubscription* handle = nullptr;
     TRY(check(
         natsConnection_SubscribeSync(&handle, connection_.get(), subscription.subject.c_str()),
         Problem::unavailable));
     subscription.handle.reset(handle);
-    subscription.messages = 0;
-    subscription.since = std::chrono::steady_clock::now();
-    if (!subscription.subject.starts_with(notice_prefix)) return {};
-    return check(natsSubscription_AutoUnsubscribe(handle, notices_per_subscription),
-                 Problem::unavailable);
+    return {};
   }
 
   static natsStatus attach(void** context, void* self, natsConnection*, natsSock socket) {

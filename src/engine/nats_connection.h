@@ -24,7 +24,7 @@ struct Incoming {
   std::string_view subject;
   std::string_view reply;
   std::string_view bytes;
-  int status = 0;  // Set if the server itself answers: 408 expired, 503 nobody there, and so on.
+  int status = 0;  // Set if the server itself answers: 503 if nobody is there.
 };
 
 class NatsConnection {
@@ -48,11 +48,6 @@ class NatsConnection {
   // Ours until destruction, even after libnats has closed its own descriptor.
   [[nodiscard]] virtual int socket() const = 0;
 };
-
-// The server does not ping a client to which it has just delivered something, so regular notices to
-// all would keep a frozen one connected. A subscription to a subject that begins with this
-// therefore lasts for only a few messages, and the connection renews it as it reads.
-inline constexpr std::string_view notice_prefix = "in.notice.";
 
 class NatsDialer {
  public:

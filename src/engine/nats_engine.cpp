@@ -7,7 +7,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr size_t largest_task_bytes = 5 << 20;
 constexpr auto longest_farewell = std::chrono::milliseconds(500);
 
 // The side of the engine that lives on the loop's thread.
@@ -37,24 +36,7 @@ class ThreadedEngine final : public NatsEngine {
 
   void send(Lane lane, std::string_view address, std::string message) override {
     if (address.empty()) return;
-    submit(lane, {LaneCommand::Kind::send, 0, std::string(address), std::move(message)});
-  }
-
-  void enqueue(Lane lane, Queue queue, std::string task) override {
-    CHECK(task.size() <= largest_task_bytes, "a task of {} bytes is too large", task.size());
-    submit(lane, {.kind = LaneCommand::Kind::enqueue, .queue = queue, .bytes = std::move(task)});
-  }
-
-  void pull(Lane lane, Queue queue) override {
-    submit(lane, {.kind = LaneCommand::Kind::pull, .queue = queue});
-  }
-
-  void stop_pulling(Lane lane, Queue queue) override {
-    submit(lane, {.kind = LaneCommand::Kind::stop_pulling, .queue = queue});
-  }
-
-  void accept(Lane lane, std::string_view receipt) override {
-    submit(lane, {.kind = LaneCommand::Kind::accept, .target = std::string(receipt)});
+    submit(lane, {std::string(address), std::move(message)});
   }
 
   [[nodiscard]] Duration lag(Lane lane) const override { return lanes_[lane].thread->lag(); }
@@ -93,8 +75,6 @@ class ThreadedEngine final : public NatsEngine {
         return listener_->on_lane_down(lane);
       case LaneEvent::Kind::message:
         return listener_->on_message(lane, std::move(event.bytes));
-      case LaneEvent::Kind::task:
-        return listener_->on_task(lane, std::move(event.delivery));
     }
   }
 

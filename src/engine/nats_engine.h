@@ -1,15 +1,14 @@
-// The real Engine, on NATS servers with JetStream.
+// The real Engine, on NATS servers.
 //
 // Each lane has a thread of its own, which alone touches its connection, so whatever a server does
 // it cannot block the loop or another lane. With the three of libnats, that is all the threads.
 //
-// A lane is up once its own control node has made its queues. It goes down when its connection
+// A lane is up once its server has echoed a message. It goes down when its connection
 // breaks or its server has been silent for about a second, and is then dialled again and again.
 #pragma once
 
 #include <cstdint>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -28,14 +27,6 @@ struct NatsSettings {
 
   std::string address;   // Our own. Any text will do.
   bool control = false;  // A control node listens to control_address too.
-
-  // The lanes whose queues we make. No lane may have two makers: a consumer that is made while
-  // another connection is still making its stream looks sound, but never sends a task.
-  std::set<Lane> own_lanes;
-  uint32_t queues = 1;  // How many we make on each.
-
-  // Each version has queues of its own, so nobody takes a task that they cannot read.
-  uint32_t format_version = 0;
 
   uint64_t largest_message_bytes = uint64_t{1} << 30;  // That we take.
 };

@@ -8,7 +8,7 @@
 
 namespace patchcensus {
 
-// Only a control node may make, inspect, empty or delete the queues.
+// Only a control node may listen at the control nodes' address, or call the roll.
 inline constexpr const char* nats_control_user = "control";
 inline constexpr const char* nats_worker_user = "patchcensus";
 
@@ -22,7 +22,6 @@ struct NatsServerSettings {
   uint16_t port = 0;
   std::string control_password;
   std::string worker_password;
-  std::string folder;  // JetStream demands one, though nothing in it needs keeping.
 
   // With a cert_file, clients must use TLS. With a ca_file too, they must show a certificate.
   TlsFiles tls;

@@ -43,7 +43,6 @@ struct Order {
   std::string regions_key;               // The object that holds the job's polygons, if it has any.
   std::string carried;  // The Outcome::next_pass of the pass before. Empty in the first.
   std::string user;
-  uint32_t flow = 0;  // Which queues its leaves go to (engine/engine.h). The driver chooses it.
   std::string stamp;  // A store without this (store/stamps.h) is a copy that may lack the inputs.
   std::string probe_folder;  // If set, workers first show there that their writes arrive.
 

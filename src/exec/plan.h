@@ -30,8 +30,7 @@ struct Branch {
   [[nodiscard]] bool is_leaf() const { return leaves == 1; }
 };
 
-// The lanes have queues for this many, and a larger cluster has larger pools. The queues for 256
-// took each NATS server 80 MB more, and doubled the time that a cluster takes to start.
+// A larger cluster has larger pools. Each pool costs a job of a burst one task and one merge.
 inline constexpr uint32_t max_automatic_pools = 64;
 
 // Two for each core, in a pool of four cores.

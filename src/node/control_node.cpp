@@ -145,7 +145,6 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
 
   NatsSettings lanes = engine_settings(config);
   lanes.control = true;
-  lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
   Workloads workloads(store, {}, s3_sources_of(config), config.settings.memory.root_bytes());
   limit_memory(config, loop);

@@ -22,7 +22,6 @@ Result<Child> start_server(const Config& config, size_t node) {
        .port = config.control[node].engine_port,
        .control_password = engine_settings(config).password,
        .worker_password = config.credentials.engine_password,
-       .folder = folder,
        .tls = config.tls ? TlsFiles{"", tls.cert_file, tls.key_file} : TlsFiles{}});
   const std::string file = folder / "server.conf";
   TRY(make_private_folder(folder));

@@ -147,10 +147,7 @@ NatsSettings engine_settings(const Config& config) {
                         .password = is_control ? "pw" + secret_of_release(config, "engine")
                                                : credentials.engine_password,
                         .tls = {.ca_file = config.tls ? tls_files(config).ca_file : ""},
-                        .address = fmt::format("{}-{:08x}{:08x}", config.name, random(), random()),
-                        .queues = queue_count(config.settings.pools > 0 ? config.settings.pools
-                                                                        : max_automatic_pools),
-                        .format_version = format_version};
+                        .address = fmt::format("{}-{:08x}{:08x}", config.name, random(), random())};
   // A longer answer would not fit the memory of the task that merges it.
   settings.largest_message_bytes =
       std::max(settings.largest_message_bytes, config.settings.memory.root_bytes());

@@ -20,7 +20,6 @@ class Pulses final : public EngineListener {
   void on_lane_up(Lane lane) override { next_.on_lane_up(lane); }
   void on_lane_down(Lane lane) override { next_.on_lane_down(lane); }
   void on_message(Lane lane, std::string message) override;
-  void on_task(Lane lane, Delivery delivery) override { next_.on_task(lane, std::move(delivery)); }
 
  private:
   void send_later();

@@ -179,7 +179,7 @@ def test_a_crawling_worker_does_not_set_the_pace(land):
     assert result_of(cluster, job, expected)["run"]["retries"] > 0
 
     # The job ended before the crawler had finished a single leaf.
-    leaf_done = re.compile(rf"job {job}, leaves \d+\+1 from queue \d+: done")
+    leaf_done = re.compile(rf"job {job}, leaves \d+\+1: done")
     finishers = [name for name in cluster.names("worker") if leaf_done.search(cluster.log(name))]
     assert finishers and crawler not in finishers
 

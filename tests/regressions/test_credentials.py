@@ -85,7 +85,7 @@ def test_s15_a_workers_long_excuse_does_not_cut_a_control_node_off_from_the_ledg
     cluster = small()
     cluster.freeze("worker-0")  # The thief holds the job's only task in its place.
     with contextlib.closing(Thief(cluster)) as thief:
-        presence = thief.message(6, text(b"w9") + bytes(1) + text(b"w9-1") + bytes([9, 0, 0, 0, 1, 0, 0, 0]))
+        presence = thief.message(6, text(b"w9") + bytes(1) + text(b"w9-1") + bytes([9, 0, 0, 0, 1, 0, 0]))
 
         def is_shown(excuse):
             thief.publish("to.control", presence)
@@ -123,7 +123,7 @@ def test_j51_a_control_node_takes_only_so_many_false_workers(small):
         def announce():
             for each in range(300):  # Each claims 1,024 cores, in all 64 pools.
                 name = text(b"false-%d" % each)
-                thief.publish("to.control", thief.message(6, name + b"\0" + name + number(each) + seats + b"\0" + number(1024) + b"\0\0\0"))
+                thief.publish("to.control", thief.message(6, name + b"\0" + name + number(each) + seats + b"\0" + number(1024) + b"\0\0"))
             counts.append(cluster.request("GET", "/readyz").json()["workers"])
             return sum(count > 1 for count in counts) == 3
 
@@ -152,7 +152,7 @@ def test_j70_a_workers_messages_do_not_pile_up_in_a_control_node(small):
             thief.publish("to.control", costly)
 
         def is_through():
-            thief.publish("to.control", thief.message(6, text(b"last") + bytes(1) + text(b"last-1") + bytes([9, 0, 0, 0, 1, 0, 0, 0])))
+            thief.publish("to.control", thief.message(6, text(b"last") + bytes(1) + text(b"last-1") + bytes([9, 0, 0, 0, 1, 0, 0])))
             return cluster.request("GET", "/readyz").json()["workers"] == 2
 
         eventually(is_through, seconds=300)

@@ -5,7 +5,6 @@
 namespace patchcensus::sim {
 namespace {
 
-constexpr Duration accept_within = 300ms;
 constexpr Duration reconnect_every = 200ms;
 
 bool is_answer_of_lead(const std::string& bytes) {
@@ -25,35 +24,6 @@ void Server::route(const std::string& address, const std::string& message) {
   for (const auto& [name, to] : listeners_[address]) {
     to->endpoint.receive(*to, [lane = to->lane, message](EngineListener& listener) {
       listener.on_message(lane, message);
-    });
-  }
-}
-
-void Server::enqueue(Queue queue, std::string task) {
-  lines_[queue].tasks.push_back({queue, std::move(task)});
-  hand_out(queue);
-}
-
-void Server::pull(Queue queue, Connection& connection) {
-  lines_[queue].wishes.push_back(&connection);
-  hand_out(queue);
-}
-
-void Server::hand_out(Queue queue) {
-  Line& line = lines_[queue];
-  for (; !line.tasks.empty() && !line.wishes.empty(); line.wishes.pop_front()) {
-    Connection& to = *line.wishes.front();
-    if (!to.open) continue;
-    const auto task = std::make_shared<const Delivery>(std::move(line.tasks.front()));
-    line.tasks.pop_front();
-    const uint64_t receipt = *unaccepted_.insert(++receipts_).first;
-    to.endpoint.receive(to, [=, lane = to.lane](EngineListener& listener) {
-      listener.on_task(lane, {queue, task->task, std::to_string(receipt), task->is_repeat});
-    });
-    process.after(accept_within, [=, this] {
-      if (unaccepted_.erase(receipt) == 0) return;
-      lines_[queue].tasks.push_front({.queue = queue, .task = task->task, .is_repeat = true});
-      hand_out(queue);
     });
   }
 }
@@ -102,11 +72,11 @@ Duration Endpoint::delay_in_order(Instant& last) {
   return last - world_.now();
 }
 
-void Endpoint::transmit(Lane lane, bool is_reliable, std::function<void(Connection&)> arrive) {
+void Endpoint::transmit(Lane lane, std::function<void(Connection&)> arrive) {
   Connection* connection = connections_[lane];
   if (!process_.can_act() || !connection || !connection->open) return;
   Dice& dice = world_.dice;
-  const Weather weather = is_reliable ? Weather() : world_.weather;
+  const Weather weather = world_.weather;
   Process& server = connection->server.process;
   const auto arrival = [connection, arrive = std::move(arrive)] { arrive(*connection); };
   if (dice.chance(weather.duplicate)) server.after(world_.some_time_late() - world_.now(), arrival);
@@ -142,25 +112,9 @@ void Endpoint::send(Lane lane, std::string_view address, std::string message) {
     world_.note("fault: a lead dies in its last merge");
     process_.kill();
   }
-  transmit(lane, false, [to = std::string(address), message = std::move(message)](Connection& on) {
+  transmit(lane, [to = std::string(address), message = std::move(message)](Connection& on) {
     on.server.route(to, message);
   });
-}
-
-void Endpoint::enqueue(Lane lane, Queue queue, std::string task) {
-  lanes_.last_work = world_.now();
-  ++world_.counts["cost: tasks queued"];
-  transmit(lane, false,
-           [queue, task = std::move(task)](Connection& on) { on.server.enqueue(queue, task); });
-}
-
-// The real engine repeats a wish until it is answered, so no weather touches one.
-void Endpoint::pull(Lane lane, Queue queue) {
-  transmit(lane, true, [queue](Connection& on) { on.server.pull(queue, on); });
-}
-
-void Endpoint::stop_pulling(Lane lane, Queue queue) {
-  transmit(lane, true, [queue](Connection& on) { on.server.forget_wishes(queue, on); });
 }
 
 // What an echo would meet now.
@@ -168,12 +122,6 @@ Duration Endpoint::lag(Lane lane) const {
   const Connection* connection = connections_[lane];
   if (!connection) return {};
   return std::max({connection->last_sent, connection->last_received, world_.now()}) - world_.now();
-}
-
-void Endpoint::accept(Lane lane, std::string_view receipt) {
-  transmit(lane, false, [number = std::stoull(std::string(receipt))](Connection& on) {
-    on.server.accept(number);
-  });
 }
 
 }  // namespace patchcensus::sim

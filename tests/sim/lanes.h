@@ -1,4 +1,4 @@
-// The task engine, as engine/engine.h describes it and worse: in bad weather, messages and tasks
+// The task engine, as engine/engine.h describes it and worse: in bad weather, messages
 // are also dropped, doubled and reordered on connections that stay up.
 #pragma once
 
@@ -29,29 +29,13 @@ class Server {
 
   void admit(Connection& connection, const std::string& shared_address);
   void route(const std::string& address, const std::string& message);
-  void enqueue(Queue queue, std::string task);
-  void pull(Queue queue, Connection& connection);
-  void forget_wishes(Queue queue, Connection& connection) {
-    std::erase(lines_[queue].wishes, &connection);
-  }
-  void accept(uint64_t receipt) { unaccepted_.erase(receipt); }
 
   Process process;
   std::list<Connection> connections;
 
  private:
-  struct Line {
-    std::deque<Delivery> tasks;
-    std::deque<Connection*> wishes;
-  };
-
-  void hand_out(Queue queue);
-
   std::map<std::string, std::map<std::string, Connection*>>
       listeners_;  // To each address, by name.
-  std::map<Queue, Line> lines_;
-  std::set<uint64_t> unaccepted_;
-  uint64_t receipts_ = 0;
 };
 
 struct Lanes {
@@ -72,10 +56,6 @@ class Endpoint final : public Engine {
   void start(EngineListener& listener);
 
   void send(Lane lane, std::string_view address, std::string message) override;
-  void enqueue(Lane lane, Queue queue, std::string task) override;
-  void pull(Lane lane, Queue queue) override;
-  void stop_pulling(Lane lane, Queue queue) override;
-  void accept(Lane lane, std::string_view receipt) override;
   [[nodiscard]] Duration lag(Lane lane) const override;
 
   // Breaks the connection. The process notices within `notice`, and reconnects after `outage`.
@@ -87,7 +67,7 @@ class Endpoint final : public Engine {
 
  private:
   void connect(Lane lane);
-  void transmit(Lane lane, bool is_reliable, std::function<void(Connection&)> arrive);
+  void transmit(Lane lane, std::function<void(Connection&)> arrive);
   [[nodiscard]] Duration delay_in_order(Instant& last);
 
   World& world_;

@@ -27,7 +27,7 @@ ControlSettings draw_control(Dice& dice) {
   if (dice.chance(0.2)) control.take_over_after = 100ms;  // Often wrongly, which must do no harm.
   control.collect_every = dice.one_of({250ms, 500ms});
   control.trash_expiry = dice.one_of({0ms, 0ms, 2000ms});
-  if (dice.chance(0.7)) control.tiny_job_cells = 0;  // Leaves then go to the pools' queues.
+  if (dice.chance(0.7)) control.tiny_job_cells = 0;  // No job is then urgent.
   control.stall_limit = 3min;
   return control;
 }

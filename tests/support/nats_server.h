@@ -22,7 +22,6 @@ class NatsServer {
                                                                        .port = port_,
                                                                        .control_password = password,
                                                                        .worker_password = password,
-                                                                       .folder = folder_.path(),
                                                                        .tls = tls});
     start();
   }

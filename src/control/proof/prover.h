@@ -79,9 +79,6 @@ class Prover final : public Proof, public EngineListener {
   void on_lane_up(Lane lane) override;
   void on_lane_down(Lane lane) override { parts_.next.on_lane_down(lane); }
   void on_message(Lane lane, std::string message) override;
-  void on_task(Lane lane, Delivery delivery) override {
-    parts_.next.on_task(lane, std::move(delivery));
-  }
 
  private:
   struct Prepared {
