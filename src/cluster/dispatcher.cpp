@@ -263,12 +263,17 @@ bool Dispatcher::is_fit(const LiveWorker& worker, const Peer& peer, const Wish& 
 }
 
 bool Dispatcher::wait(const Wish& wish, const Ticket& ticket, const Offer& offer) {
+  const auto& [homes, partners, strangers, have_homes_cells] = wish.candidates;
   bool is_in_line = false;
-  for (const Candidates::Workers* workers : {&wish.candidates.homes, &wish.candidates.partners}) {
+  bool has_fit_worker = false;
+  for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
     if (is_in_line || wish.is_spare) break;
+    if (workers == &strangers && (has_fit_worker || !wish.may_spill)) break;
     for (const LiveWorker* worker : *workers) {
       Peer& peer = peer_of(*worker);
-      if (!is_fit(*worker, peer, wish) || has_credit(peer, wish.share())) continue;
+      if (!is_fit(*worker, peer, wish)) continue;
+      has_fit_worker = true;
+      if (has_credit(peer, wish.share())) continue;
       peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, Waiting{offer, wish.due});
       is_in_line = true;
     }

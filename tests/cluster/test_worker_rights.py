@@ -18,7 +18,7 @@ def answer_to(config, command):
         return next(line for line in lane.makefile() if not line.startswith("INFO"))
 
 
-def test_a_workers_password_cannot_manage_the_queues_or_pose_as_a_control_node(new_cluster):
+def test_a_workers_password_cannot_manage_the_server_or_pose_as_a_control_node(new_cluster):
     cluster = new_cluster("--control-nodes", 1)
     config = json.loads(cluster.config_file("worker").read_text())
     assert answer_to(config, "SUB in.mine.> 1").startswith("PONG")

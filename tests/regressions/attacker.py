@@ -112,10 +112,6 @@ class Thief:
         """`kind` is a place in the variant Message of src/cluster/messages.h."""
         return seal(b"PCmsg", number(self.format) + number(kind) + fields)
 
-    def has_queue(self, queue):
-        self.publish(f"$JS.API.CONSUMER.INFO.v{self.format}q{queue}.workers", reply="in.thief.info")
-        return b'"error"' not in next(line for line in self.lines if line.startswith(b"{"))
-
     def close(self):
         self.lines.close()
         self.lane.close()

@@ -11,12 +11,13 @@ import socket
 import subprocess
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import requests
 from api_checks import bearer, new_user
 from local_cluster import eventually
 
-from .attacker import TRIANGLE, Thief, add_land, analyst, named_features, new_token, number, text
+from .attacker import TRIANGLE, Thief, analyst, named_features, new_token, number, text
 from .busy_cluster import GIB, MIB
 from .operator_steps import A, address_of
 from .servers import serving
@@ -64,21 +65,12 @@ def test_c9_a_revoked_token_cannot_replace_a_set_of_regions(cluster):
     assert cluster.request("GET", "/v1/regions/wards").json() == polygons("ann's")
 
 
-def test_s14_a_workers_password_cannot_delete_the_queues(small):
+def test_s14_a_lane_keeps_nothing_that_a_workers_password_could_delete(small):
     cluster = small()
-    add_land(cluster)
-    with contextlib.closing(Thief(cluster)) as thief:
-        assert thief.has_queue(0)
-        for queue in range(300):
-            stream = f"v{thief.format}q{queue}"
-            for reply in (f"$JS.API.STREAM.DELETE.{stream}", f"$JS.API.CONSUMER.DELETE.{stream}.workers"):
-                # The server answers each of these with an empty message.
-                thief.publish(f"$JS.ACK.{stream}.workers.1.1.1.1.1", reply=reply)
-                thief.publish(f"$JS.API.CONSUMER.MSG.NEXT.{stream}.workers", b'{"batch":1,"no_wait":true}', reply)
-        time.sleep(2)
-        assert all(map(thief.has_queue, range(8)))
-    # The thief has left, so nothing delays this job any more.
-    assert cluster.wait(cluster.submit({"raster": "land"}), seconds=60)["state"] == "done"
+    server = json.loads(Path(cluster.node(A)["dir"], "engine", "server.conf").read_text())
+    assert not {"jetstream", "accounts"} & server.keys()
+    workers = [user for user in server["authorization"]["users"] if user["user"].startswith("patchcensus")]
+    assert {tuple(user["permissions"]["publish"]["allow"]) for user in workers} == {("to.*", "in.>")}
 
 
 def test_s15_a_workers_long_excuse_does_not_cut_a_control_node_off_from_the_ledger(small):

@@ -131,7 +131,7 @@ def test_w5_one_read_that_hangs_costs_a_worker_only_that_thread(new_cluster, fil
         kept.rename(manifest)
         time.sleep(16)  # timing::stuck_limit
 
-    # The store is whole again. The first jobs use up the pulls that the workers had left standing.
+    # The store is whole again.
     neighbour = new_user(cluster, "neighbour")
     for _ in range(3):
         job = accepted(cluster.request("POST", "/v1/jobs", json={"raster": "other"}, headers=neighbour))

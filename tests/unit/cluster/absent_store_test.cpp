@@ -7,7 +7,7 @@ namespace {
 
 TEST(AbsentStore, NeverFailsALeafAndIsNamedAsWhatTheJobWaitsFor) {
   const Instant now{};
-  Slot slot(/*is_leaf=*/true, /*needs_cache=*/false, /*is_direct=*/false, /*job_hash=*/1, now);
+  Slot slot({.is_leaf = true}, /*job_hash=*/1, now);
   for (int i = 0; i < 100; ++i) slot.on_failure({"a", {}, {Problem::unavailable, "down"}}, now);
   EXPECT_FALSE(slot.hopeless());
   EXPECT_EQ(slot.waiting_for(), "down" + std::string(retries_are_held_back));

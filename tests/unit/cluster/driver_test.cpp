@@ -51,7 +51,7 @@ class DriverStage final : public Stage {
         record(fmt::format("end of job {}: {}", id, outcome ? "done" : "failed"));
       });
     };
-    commands["answer"] = [this](const Arguments& in) { answer(attempts_.at(in[0]), in); };
+    commands["answer"] = [this](const Arguments& in) { answer(in); };
     commands["progress"] = [this](const Arguments& in) {
       record(fmt::format("progress {:.2f}", driver_.progress(in[0])));
     };
@@ -93,17 +93,21 @@ class DriverStage final : public Stage {
     });
   }
 
-  void answer(Attempt attempt, const Arguments& in) {
-    for (const auto& [part, task] : attempt.tasks) {
+  // Each answer makes room for a further task.
+  void answer(const Arguments& in) {
+    Attempt& attempt = attempts_.at(in[0]);
+    for (const uint64_t lead = attempt.lead; attempt.lead == lead && !attempt.tasks.empty();) {
+      const Task task = attempt.tasks.extract(attempt.tasks.begin()).mapped();
       const std::string bytes = in.has("garbled") ? "garbled" : answer_to(task);
       driver_.on_message(attempt.lane, encode(PartAnswer{"worker-0", task.ticket, {}, bytes}));
       if (in.has("first")) return;
+      commands["wait"]({{"0ms"}});
     }
   }
 
   void on_sent(std::string_view address, const Message& message) override {
     if (std::holds_alternative<RollCall>(message)) record("roll call");
-    if (std::holds_alternative<Task>(message)) record(fmt::format("send a task to {}", address));
+    if (const auto* task = std::get_if<Task>(&message)) on_task(std::string(address), *task);
     if (!std::holds_alternative<Assignment>(message)) return;
     const auto& assignment = std::get<Assignment>(message);
     time_spent_ += assigning_time_;
@@ -114,7 +118,9 @@ class DriverStage final : public Stage {
                        assignment.maps.newest.size()));
   }
 
-  void on_queued(Lane lane, Queue queue, const Task& task) override {
+  // A worker that is alive holds its task until the script answers for it.
+  void on_task(const std::string& worker, const Task& task) {
+    const Lane lane = lane_of_message;
     Attempt& attempt = attempts_[task.order.job_id];
     if (attempt.lead != task.ticket.lead) {
       attempt = {task.ticket.lead, lane};
@@ -123,7 +129,17 @@ class DriverStage final : public Stage {
                          task.plan.empty_pools.size(), task.plan.is_busy ? ", busy" : ""));
     }
     attempt.tasks[task.ticket.part] = task;
-    record("queue a task on " + name_of(queue));
+    record("send a task to " + worker);
+    after({}, [=, this] {
+      repeat(timing::calm_heartbeat_every, [=, this] {
+        if (workers_.at(worker).number >= counts_[lane]) return false;
+        driver_.on_message(
+            lane,
+            encode(Heartbeat{
+                .worker = worker, .ticket = task.ticket, .next_in_ms = 500, .shows_life = true}));
+        return true;
+      });
+    });
   }
 
   Duration own_lag_{};

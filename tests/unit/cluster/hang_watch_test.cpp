@@ -13,7 +13,6 @@ using testing::HasSubstr;
 class HangWatchTest : public testing::Test, public Stage {
  protected:
   void on_sent(std::string_view /*address*/, const Message& /*message*/) override {}
-  void on_queued(Lane /*lane*/, Queue /*queue*/, const Task& /*task*/) override {}
 
   // A step that hangs for 100 s, and holds so much.
   void begin_step(uint64_t held_bytes) {

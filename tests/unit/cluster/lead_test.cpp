@@ -1,6 +1,6 @@
 // Runs lead.txt, slot.txt and dispatcher.txt of scripts/ against a real Lead and its slots.
 //
-//     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long] [branch] [busy]
+//     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long=KIB] [branch] [busy]
 //                                             With "branch", the lead is not a job's root.
 //                                             With room=N, it may store so many bytes. Give
 //                                             stored=N to "take" and "answer".
@@ -8,17 +8,23 @@
 //                                             The job is a query, for w0, w1 and so on, who fill
 //                                             the pools in turn. The first N have the map cached.
 //                                             With "start job", it is a job after all.
+//                                             Without this command it is a job, for six warm
+//                                             workers of one core, who are "full". The first of
+//                                             them to be sent a task is a, the next b.
+//     full yes|no                             Whether a task for a free core is handed back at
+//     once.
+//                                             The event is then an "offer".
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
+//                                             Here and below, "latest" is the last to get the part.
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
 //     answer PART WORKER [cpu=MICROSECONDS]
 //     keep                                    This lead goes on beside the next.
 //     fail PART WORKER [unavailable|damaged] [final] [death]
 //     hand-back PART WORKER [busy]
-//     referred PART WORKER                    It has passed the part on to a partner.
-//     pools COUNT [EMPTY...]                  The pools that there are now.
-//     idle-workers                            Some workers have had no task for seconds.
+//     lose WORKER...                          The lead is told that they are gone.
 //     status                                  What the lead is waiting for.
+//     longest                                 Its longest leaf, from the option ran=MS of "take".
 #include "analyses/even_shards.h"
 #include "cluster/death_note.h"
 #include "cluster/pools.h"
@@ -35,7 +41,7 @@ class LeadStage final : public Stage {
     commands["start"] = [this](const Arguments& in) { start(in); };
     commands["workers"] = [this](const Arguments& in) { set_workers(in); };
     commands["take"] = [this](const Arguments& in) { take(in); };
-    commands["silence"] = [this](const Arguments& in) { holders_.erase(in[0]); };
+    commands["silence"] = [this](const Arguments& in) { holders_.erase(address_of(in[0])); };
     commands["keep"] = [this](const Arguments&) { kept_ = lead_; };
     commands["die"] = [this](const Arguments& in) { die_in_turn(in); };
     commands["answer"] = [this](const Arguments& in) {
@@ -57,21 +63,20 @@ class LeadStage final : public Stage {
     commands["status"] = [this](const Arguments&) {
       record(fmt::format("status \"{:.70}\"", lead_->waiting_for()));
     };
-    commands["referred"] = [this](const Arguments& in) {
-      report(in, Referred{in[1], ticket_of(in)});
+    commands["longest"] = [this](const Arguments&) {
+      record(fmt::format("longest leaf {} ms", lead_->longest_leaf() / 1ms));
     };
-    commands["pools"] = [this](const Arguments& in) {
-      LivePools pools{in.number(0)};
-      for (size_t i = 1; i < in.words.size(); ++i) pools.empty.push_back(in.number(i));
-      lead_->set_pools(std::make_shared<LivePools>(pools));
-    };
-    commands["idle-workers"] = [this](const Arguments&) {
-      lead_->set_pools(
-          std::make_shared<LivePools>(LivePools{.count = 1, .has_idle_workers = true}));
-    };
+    commands["full"] = [this](const Arguments& in) { is_full_ = in.has("yes"); };
+    commands["lose"] = [this](const Arguments& in) { lose(in); };
     commands["hand-back"] = [this](const Arguments& in) {
       report(in, HandBack{in[1], ticket_of(in), in.has("busy")});
     };
+    for (const char* name : {"take", "answer", "fail", "hand-back"}) {
+      commands[name] = [this, command = commands[name]](Arguments in) {
+        in.words[1] = in[1] == "latest" ? latest_.at(in.number(0)) : address_of(in[1]);
+        command(in);
+      };
+    }
   }
 
  private:
@@ -85,7 +90,8 @@ class LeadStage final : public Stage {
     if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
     Order order = order_for("job", in);
     order.max_stored_bytes = in.option("room", UINT32_MAX);
-    if (pools_ && !in.has("job")) order.form = OrderForm::query_in_parts;
+    if (has_own_workers_ && !in.has("job")) order.form = OrderForm::query_in_parts;
+    if (!pools_) set_usual_workers(plan.pools);
     lead_ = leads_.start(
         0, order, plan, branch,
         [this](Result<Product> product) {
@@ -95,9 +101,43 @@ class LeadStage final : public Stage {
         pools_);
   }
 
+  void set_usual_workers(uint32_t pools) {
+    set_workers({{"6", fmt::format("pools={}", pools)}});
+    has_own_workers_ = false;
+    is_full_ = true;
+  }
+
+  // Of one of the usual workers, or of any other.
+  [[nodiscard]] std::string address_of(const std::string& name) const {
+    const size_t number = name[0] - 'a';
+    return name.size() == 1 && number < named_.size() ? named_[number] : name;
+  }
+
+  std::string name_of(std::string_view address) {
+    if (has_own_workers_ || address.size() == 1) return std::string(address);
+    auto found = std::ranges::find(named_, address);
+    if (found == named_.end()) found = named_.emplace(found, address);
+    const auto letter = static_cast<char>('a' + (found - named_.begin()));
+    if (pools_->count == 1) return {letter};
+    return fmt::format("{} of pool {}", letter, (address[1] - '0') % pools_->count);
+  }
+
+  void lose(const Arguments& in) {
+    const auto before =
+        std::exchange(pools_, std::make_shared<LivePools>(LivePools{pools_->count}));
+    for (const LiveWorker& worker : before->workers) {
+      if (!in.has(worker.address)) pools_->workers.push_back(worker);
+    }
+    for (uint32_t pool = 0; pool < pools_->count; ++pool) {
+      if (pools_->members_of(pool).empty()) pools_->empty.push_back(pool);
+    }
+    lead_->set_pools(pools_);
+  }
+
   // w0 keeps the first copy of the first shard, w1 the second, and so on.
   void set_workers(const Arguments& in) {
     const uint32_t shard = leaf_at({0, 0, 2 * pack_side, 2}, {0, 0, 1, 1}, {}).value().shard;
+    has_own_workers_ = true;
     std::vector<std::string> names;
     while (names.size() < in.number(0)) names.push_back(std::to_string(names.size()));
     std::ranges::sort(names, {}, [&](const std::string& name) {
@@ -128,7 +168,8 @@ class LeadStage final : public Stage {
             .shows_life = in.has("computing"),
             .lacks_body = in.has("no-body"),
             .stored_bytes = in.option("stored", 0),
-            .load = in.option("load", 0)};
+            .load = in.option("load", 0),
+            .longest_leaf_ms = in.option("ran", 0)};
   }
 
   void take(const Arguments& in) {
@@ -144,8 +185,8 @@ class LeadStage final : public Stage {
 
   void die_in_turn(const Arguments& in) {
     for (uint32_t left = in.number(1); left > 0; --left) {
-      deliver(heartbeat_of(fmt::format("worker-{}", ++turns_), in));
-      commands["wait"]({{"5s"}});
+      deliver(heartbeat_of(latest_.extract(in.number(0)).mapped(), in));
+      while (!latest_.contains(in.number(0))) commands["wait"]({{"10ms"}});
     }
   }
 
@@ -158,23 +199,25 @@ class LeadStage final : public Stage {
 
   void on_sent(std::string_view address, const Message& message) override {
     if (const auto* body = std::get_if<TaskBody>(&message)) {
-      return record(fmt::format("body of {} bytes to {}", body->request.size(), address));
+      return record(fmt::format("body of {} bytes to {}", body->request.size(), name_of(address)));
     }
-    if (const auto* task = std::get_if<Task>(&message)) {
-      tasks_[task->ticket.part] = *task;
-      return record(fmt::format("send part {} to {}{}", task->ticket.part, address,
-                                task->is_spare ? ", for a free core" : ""));
-    }
+    if (const auto* task = std::get_if<Task>(&message)) return on_task(std::string(address), *task);
     if (std::get<Decision>(message).is_wanted) return;
-    record(fmt::format("refuse {}", address));
+    record(fmt::format("refuse {}", name_of(address)));
     holders_.erase(std::string(address));
   }
 
-  void on_queued(Lane /*lane*/, Queue queue, const Task& task) override {
-    tasks_[task.ticket.part] = task;
-    record(fmt::format("queue part {} on {}{}{}", task.ticket.part, name_of(queue),
-                       task.is_copy ? ", as a copy" : "",
-                       task.order.request.empty() ? ", without its body" : ""));
+  void on_task(const std::string& worker, const Task& task) {
+    const uint32_t part = task.ticket.part;
+    tasks_[part] = task;
+    if (task.is_spare && is_full_) {
+      after({}, [this, back = HandBack{worker, task.ticket, /*is_busy=*/true}] { deliver(back); });
+      return record(fmt::format("offer part {} to {}", part, name_of(worker)));
+    }
+    latest_[part] = worker;
+    record(fmt::format("send part {} to {}{}{}", part, name_of(worker),
+                       task.is_spare ? ", for a free core" : "",
+                       task.lacks_body ? ", without its body" : ""));
   }
 
   Leads leads_{runtime};
@@ -183,7 +226,11 @@ class LeadStage final : public Stage {
   std::shared_ptr<Lead> kept_;
   std::map<uint32_t, Task> tasks_;
   std::map<std::string, uint64_t> holders_;  // The number of each worker's latest "take".
+  std::map<uint32_t, std::string> latest_;   // By part.
+  std::vector<std::string> named_;
   uint64_t turns_ = 0;
+  bool has_own_workers_ = false;
+  bool is_full_ = false;
 };
 
 const bool has_slot_scripts =

@@ -17,4 +17,13 @@ TEST(Message, ItsSentencesAreCutAndItsNamesAndListsAreBounded) {
   EXPECT_FALSE(decode_message(encode(Assignment{.partners = std::vector<Partner>(200'000)})));
 }
 
+TEST(Message, ATaskOfAnotherFormatVersionIsIgnored) {
+  const std::string sealed = encode(Task{.branch = {{0, 0, 1, 1}}});
+  const std::string_view tag = "PCmsg";
+  std::string body(unseal(tag, sealed).value());
+  EXPECT_TRUE(decode_message(seal(tag, body)));
+  --body.front();
+  EXPECT_FALSE(decode_message(seal(tag, body)));
+}
+
 }  // namespace patchcensus

@@ -111,11 +111,13 @@ TEST_F(Fleet, AfterARestartOfEverythingMachinesGetTheirPoolsBackInAnyOrder) {
 TEST_F(Fleet, WorkersKeepEquallyManyFirstCopiesAndThoseWhoSurviveHalfKeepTheirs) {
   const auto keepers = [&] {
     std::vector<uint32_t> found;
+    const LivePools live = pools.live([](const std::string& /*name*/) { return true; });
     for (uint32_t shard = 1001; found.size() < 64; ++shard) {
-      found.push_back(std::stoul(std::ranges::min(
-          pools.members_of(shard % pools.count()), {}, [&](const std::string& name) {
-            return keepers_rank(name, seats_for(cores), pools.count(), shard);
-          })));
+      const auto rank = [&](uint32_t member) {
+        return keepers_rank(live.workers[member].name, seats_for(cores), pools.count(), shard);
+      };
+      const uint32_t keeper = std::ranges::min(live.members_of(shard % pools.count()), {}, rank);
+      found.push_back(std::stoul(live.workers[keeper].name));
     }
     return found;
   };

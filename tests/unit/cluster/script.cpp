@@ -150,17 +150,13 @@ void Stage::offload(std::function<void()> work, std::function<void()> then) {
   after(step_time_, std::move(then));
 }
 
-void Stage::send(Lane /*lane*/, std::string_view address, std::string message) {
+void Stage::send(Lane lane, std::string_view address, std::string message) {
+  lane_of_message = lane;
   on_sent(address, decode_message(message).value());
-}
-
-void Stage::enqueue(Lane lane, Queue queue, std::string task) {
-  on_queued(lane, queue, std::get<Task>(decode_message(task).value()));
 }
 
 void Stage::record(const std::string& event) {
   if (!shown_.contains(words_of(event).front())) return;
-  if (event.find(" in flow ") != std::string::npos && !shown_.contains("flows")) return;
   // A file's checksum and version would tie the transcripts to the stored formats.
   static const std::regex file_name(R"(-[0-9a-f]{16}(\.[a-z]+)\S*)");
   events_ += fmt::format("{:>9} ms  {}\n", now().time_since_epoch() / 1ms,
@@ -185,25 +181,15 @@ Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
   return {.job_id = job_id,
           .urgent = arguments.has("urgent"),
           .kind = census_kind,
-          .request = "{}" + std::string(arguments.has("long") ? 4096 : 0, ' '),
+          .request = "{}" + std::string(arguments.option("long", 0) << 10, ' '),
           .map_folders = {arguments.has("map=new") ? "new/" : "old/"},
           .user = fmt::format("user-{}", arguments.option("user", 0)),
-          .flow = arguments.option("flow", 0),
           .gives_way = arguments.has("gives-way")};
 }
 
 std::string Stage::answer_to(const Task& task) {
   LeafWatch watch;
   return workloads_.run_leaf(task.order, task.plan, {task.branch.rect}, watch).value().bytes;
-}
-
-std::string Stage::name_of(Queue queue) {
-  if (queue == open_queue) return "open";
-  if (queue == spare_queue) return "spare";
-  const uint32_t flow = (queue - urgent_queue(0)) % flows;
-  const uint32_t pool = (queue - queue_of_pool(0)) / flows;
-  return (queue == urgent_queue(flow) ? "urgent" : fmt::format("pool {}", pool)) +
-         (flow == 0 ? "" : fmt::format(" in flow {}", flow));
 }
 
 bool register_scripts(const std::string& suite, const std::string& file,

@@ -6,7 +6,7 @@
 //     == TheNameOfTheRule
 //     # What the rule is for.
 //     wait 400ms
-//         360 ms  queue part 0 on pool 0, as a copy
+//         360 ms  send part 0 to c
 //
 // Lines at the margin are commands, and indented lines are what the component did in response.
 // With REWRITE_SCRIPTS=1 in the environment, the tests write the transcripts instead of checking
@@ -36,8 +36,7 @@ struct Arguments {
 // Stands in for the clock, the threads, the lanes and the store of one process. The store holds
 // two maps, "old" and "new", of two packs each. These commands are common to all scripts:
 //
-//     show WORD...      Record only the events that start with one of these words. Those of
-//                       flows other than the first need the word "flows" too.
+//     show WORD...      Record only the events that start with one of these words.
 //     wait TIME         Let time pass.
 //     steps-take TIME   How long each step of work that starts from now on will take.
 //     lag TIME          The round trip that the lanes report.
@@ -58,17 +57,12 @@ class Stage : public Loop, public Engine {
   }
 
   void send(Lane lane, std::string_view address, std::string message) override;
-  void enqueue(Lane lane, Queue queue, std::string task) override;
-  void pull(Lane /*lane*/, Queue queue) override { record("pull " + name_of(queue)); }
-  void stop_pulling(Lane /*lane*/, Queue queue) override { record("unpull " + name_of(queue)); }
-  void accept(Lane /*lane*/, std::string_view /*receipt*/) override { record("accept"); }
   [[nodiscard]] Duration lag(Lane /*lane*/) const override { return lag_; }
 
  protected:
   explicit Stage(uint64_t cache_bytes = 0);
 
   virtual void on_sent(std::string_view address, const Message& message) = 0;
-  virtual void on_queued(Lane lane, Queue queue, const Task& task) = 0;
 
   void record(const std::string& event);
 
@@ -76,17 +70,17 @@ class Stage : public Loop, public Engine {
   // process, so it goes on while the component is frozen.
   void repeat(Duration period, const std::function<bool()>& action);
 
-  // A census. Options: map=new, user=N, flow=N, urgent, gives-way, and long for a request of 4 KiB.
+  // A census. Options: map=new, user=N, urgent, gives-way, and long=KIB for its request.
   [[nodiscard]] static Order order_for(const std::string& job_id, const Arguments& arguments);
 
   // What a worker would answer.
   [[nodiscard]] std::string answer_to(const Task& task);
 
-  [[nodiscard]] static std::string name_of(Queue queue);
   [[nodiscard]] bool is_frozen() const { return now() < frozen_until_; }
 
   std::map<std::string, std::function<void(const Arguments&)>> commands;
   ScratchFolder cache_folder;
+  Lane lane_of_message = 0;  // During on_sent.
 
  private:
   class RecordedStore;

@@ -1,14 +1,12 @@
-// Runs worker.txt, sharing.txt, shard_loader.txt and referral.txt of scripts/ against a real
-// Worker.
+// Runs worker.txt, sharing.txt and shard_loader.txt of scripts/ against a real Worker.
 //
 //     join [pool=N pools=N partners=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
-//     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [backup] [repeat]
-//             [branch] [outside] [owners=N] [change [second|matrix]] [import shard=N]
-//     send ID [spare] [likely=MICROSECONDS] [OPTION...]
-//                               Such a task comes straight from a query's lead.
-//     referred ID [to-ask=N] [shortfall=N] [final]
-//                               A partner that lacks so much refers such a task to it.
+//     task ID [job=N] [lead=N] [user=N] [map=new] [urgent] [gives-way] [spare] [calm] [retry]
+//             [branch] [outside] [no-body] [change [second|matrix]]
+//                               A job's lead sends it a task.
+//     send ID [likely=MICROSECONDS] [OPTION...]
+//                               A query's lead does.
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
 //     body ID                   It sends what a task with the flag no-body lacks.
 //     leads-answer              From now on, every lead confirms whenever it is asked.
@@ -29,16 +27,14 @@ class WorkerStage final : public Stage {
  public:
   WorkerStage(uint64_t cache_bytes, uint32_t cores) : Stage(cache_bytes), cores_(cores) {
     commands["join"] = [this](const Arguments& in) { join(in); };
-    commands["task"] = [this](const Arguments& in) { deliver_task(in); };
+    commands["task"] = [this](const Arguments& in) { worker_.on_message(0, encode(task_for(in))); };
     commands["send"] = [this](const Arguments& in) {
       Task task = task_for(in);
       task.order.form = OrderForm::query_in_parts;
-      task.is_spare = in.has("spare");
       task.likely_microseconds = in.option("likely", 0);
       worker_.on_message(0, encode(task));
     };
     commands["drain"] = [this](const Arguments&) { worker_.drain([this] { record("exit"); }); };
-    commands["referred"] = [this](const Arguments& in) { refer_task(in); };
     commands["confirm"] = [this](const Arguments& in) { decide(in.number(0), true); };
     commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
     commands["body"] = [this](const Arguments& in) {
@@ -89,38 +85,19 @@ class WorkerStage final : public Stage {
     return names;
   }
 
-  void refer_task(const Arguments& in) {
-    const Referral referral{
-        task_for(in), queue_of_pool(share_.seats[0]), partners(in.option("to-ask", 0)),
-        in.has("final") ? runtime.address : "sender", in.option("shortfall", 1)};
-    worker_.on_message(0, encode(referral));
-  }
-
   Task task_for(const Arguments& in) {
     Task task{.reply_to = fmt::format("lead-{}", in.option("lead", 0)),
               .ticket = {.part = in.number(0)},
               .order = order_for(fmt::format("job-{}", in.option("job", 0)), in),
-              .plan = {.grain_side = 512, .wanted_leaves = 2},
+              .plan = {.grain_side = 512, .wanted_leaves = 2, .is_busy = in.has("calm")},
               .branch = {.rect = {0, in.has("outside") ? 100 : 0, pack_side, 2},
                          .leaves = in.has("branch") ? 2U : 1U},
-              .is_copy = in.has("copy") || in.has("backup"),
-              .may_be_referred = !in.has("copy")};
-    task.owners = partners(in.option("owners", 0));
-    task.shard = in.option("shard", 0);
+              .is_spare = in.has("spare"),
+              .is_retry = in.has("retry")};
     task.lacks_body = in.has("no-body");
     if (task.lacks_body) task.order.request.clear();
     leads_[in.number(0)] = task.reply_to;
     return task;
-  }
-
-  void deliver_task(const Arguments& in) {
-    const Task task = task_for(in);
-    const uint32_t flow = task.order.flow;
-    const Queue queue =
-        in.has("urgent") ? urgent_queue(flow) : queue_of_pool(share_.seats[0], flow);
-    worker_.on_task(0, {.queue = in.has("branch") ? open_queue : queue,
-                        .task = encode(task),
-                        .is_repeat = in.has("repeat")});
   }
 
   void decide(uint32_t id, bool is_wanted) {
@@ -156,29 +133,19 @@ class WorkerStage final : public Stage {
     if (heartbeat.asks && leads_answer_) after({}, [this, id] { decide(id, true); });
   }
 
-  void on_sent(std::string_view address, const Message& message) override {
+  void on_sent(std::string_view /*address*/, const Message& message) override {
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
       on_heartbeat(*heartbeat);
     } else if (const auto* answer = std::get_if<PartAnswer>(&message)) {
       record(fmt::format("answer task {}", answer->ticket.part));
+      record(fmt::format("load {}", answer->load));
     } else if (const auto* failure = std::get_if<Failure>(&message)) {
       record(fmt::format("fail task {}: {:.50}", failure->ticket.part, failure->error.message));
     } else if (const auto* back = std::get_if<HandBack>(&message)) {
       record(fmt::format("hand-back task {}", back->ticket.part));
-    } else if (const auto* referral = std::get_if<Referral>(&message)) {
-      record(fmt::format("refer task {} to {}; the best so far is {}", referral->task.ticket.part,
-                         address, referral->best_worker));
-    } else if (const auto* referred = std::get_if<Referred>(&message)) {
-      record(fmt::format("tell {} that task {} is referred", address, referred->ticket.part));
     } else if (const auto* presence = std::get_if<Presence>(&message)) {
       record(presence->leaving ? "leave" : "presence");
     }
-  }
-
-  void on_queued(Lane /*lane*/, Queue queue, const Task& task) override {
-    record(task.reply_to == runtime.address
-               ? fmt::format("queue its own part {}", task.ticket.part)
-               : fmt::format("return task {} to {}", task.ticket.part, name_of(queue)));
   }
 
   uint32_t cores_;
@@ -212,9 +179,6 @@ const bool has_sharing_scripts = register_scripts("SharingScript", "sharing.txt"
   return std::make_unique<WorkerStage>(/*cache_bytes=*/0, /*cores=*/5);
 });
 const bool has_loader_scripts = register_scripts("ShardLoaderScript", "shard_loader.txt", [] {
-  return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30, /*cores=*/1);
-});
-const bool has_referral_scripts = register_scripts("ReferralScript", "referral.txt", [] {
   return std::make_unique<WorkerStage>(/*cache_bytes=*/1 << 30, /*cores=*/1);
 });
 

@@ -32,22 +32,19 @@ class Faults : public Lanes, public testing::WithParamInterface<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Tls, Faults, testing::Bool());
 
-TEST_P(Faults, AKilledServerGoesDownAndReturnsWithFreshQueues) {
+TEST_P(Faults, AKilledServerGoesDownAndNothingFromBeforeIsSent) {
   Peer& control = join("control-0");
   Peer& worker = join("worker");
-  worker.engine->pull(0, 1);
   servers[0].kill();
   ASSERT_TRUE(eventually([&] { return control.downs == 1 && worker.downs == 1; }));
-  control.engine->enqueue(0, 1, "while down");
+  control.engine->send(0, "worker", "while down");
   control.engine->send(0, "control-0", "while down");
 
   servers[0].start();
   ASSERT_TRUE(eventually([&] { return control.up.contains(0) && worker.up.contains(0); }));
-  control.engine->enqueue(0, 1, "afterwards");
-  control.engine->pull(0, 1);
-  ASSERT_TRUE(eventually([&] { return !control.tasks.empty(); }));
-  EXPECT_EQ(control.tasks[0].task, "afterwards");
-  EXPECT_TRUE(worker.tasks.empty());
+  control.engine->send(0, "worker", "afterwards");
+  ASSERT_TRUE(eventually([&] { return !worker.messages.empty(); }));
+  EXPECT_THAT(worker.messages, ElementsAre("afterwards"));
   EXPECT_TRUE(control.messages.empty());
 }
 

@@ -25,17 +25,11 @@ struct Peer final : EngineListener {
     EXPECT_TRUE(up.contains(lane));
     messages.push_back(std::move(message));
   }
-  void on_task(Lane lane, Delivery delivery) override {
-    if (accepts) engine->accept(lane, delivery.receipt);
-    tasks.push_back(std::move(delivery));
-  }
 
   std::unique_ptr<NatsEngine> engine;
-  bool accepts = true;
   std::set<Lane> up;
   int downs = 0;
   std::vector<std::string> messages;
-  std::vector<Delivery> tasks;
 };
 
 class Lanes : public testing::Test {
@@ -47,12 +41,8 @@ class Lanes : public testing::Test {
                           .password = NatsServer::password,
                           .tls = client_tls,
                           .address = address,
-                          .control = is_control,
-                          .queues = 4};
+                          .control = is_control};
     for (const NatsServer& server : servers) settings.lane_urls.push_back(server.url());
-    for (Lane lane = 0; address == "control-0" && lane < servers.size(); ++lane) {
-      settings.own_lanes.insert(lane);
-    }
     return settings;
   }
 
@@ -63,7 +53,7 @@ class Lanes : public testing::Test {
     return peer;
   }
 
-  // Names that begin with "control-" are control nodes, and "control-0" makes all the queues.
+  // Names that begin with "control-" are control nodes.
   Peer& join(const std::string& address) {
     Peer& peer = start(settings_of(address));
     EXPECT_TRUE(eventually([&] { return peer.up.size() == servers.size(); })) << address;

@@ -29,6 +29,16 @@ TEST_F(Messages, ToControlReachEveryControlNode) {
   EXPECT_TRUE(worker.messages.empty());
 }
 
+TEST_F(Messages, InTheirThousandsAllArriveFromTheMomentThatALaneIsUp) {
+  Peer& control = join("control-0");
+  Peer& worker = join("worker");
+  std::vector<std::string> sent;
+  for (int index = 0; index < 4'000; ++index)
+    control.engine->send(0, "worker", sent.emplace_back(std::to_string(index)));
+  ASSERT_TRUE(eventually([&] { return worker.messages.size() == sent.size(); }));
+  EXPECT_EQ(worker.messages, sent);
+}
+
 TEST_F(Messages, OfAwkwardSizesArriveWhole) {
   Peer& control = join("control-0");
   for (const size_t size : {chunk_bytes, chunk_bytes + 1, 2 * chunk_bytes, window_bytes,

@@ -42,27 +42,26 @@ TEST(Dialer, GivesUpOnAServerThatGreetsAndThenFallsSilent) {
   EXPECT_FALSE(has_connected.get());
 }
 
-TEST_F(Lanes, APullFromBeforeAPartitionSwallowsNoTask) {
+TEST_F(Lanes, AConnectionFromBeforeAPartitionSwallowsNoMessage) {
   Peer& control = join("control-0");
   LoopbackSocket listener;
   NatsSettings settings = settings_of("worker");
   settings.lane_urls = {fmt::format("nats://127.0.0.1:{}", listener.listen())};
   Peer& worker = start(settings);
-  const auto pull_once_up = [&](int downs) {
+  const auto speak_once_up = [&](int downs) {
     ASSERT_TRUE(eventually([&] { return worker.downs == downs && worker.up.contains(0); }));
-    worker.engine->pull(0, 1);
-    worker.engine->send(0, "control-0", "pulled");
+    worker.engine->send(0, "control-0", "here");
     ASSERT_TRUE(eventually([&] { return std::ssize(control.messages) > downs; }));
   };
   Relay before(listener, servers[0].port());
-  pull_once_up(0);
+  speak_once_up(0);
   before.cut_off_client();
   const Relay after(listener, servers[0].port());
-  pull_once_up(1);
+  speak_once_up(1);
 
-  control.engine->enqueue(0, 1, "task");
-  ASSERT_TRUE(eventually([&] { return !worker.tasks.empty(); }));
-  EXPECT_FALSE(worker.tasks[0].is_repeat);
+  control.engine->send(0, "worker", "task");
+  ASSERT_TRUE(eventually([&] { return !worker.messages.empty(); }));
+  EXPECT_EQ(worker.messages[0], "task");
 }
 
 }  // namespace
