@@ -79,7 +79,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Compressed answers](compressed-answers.md) | Workers compress each layer, and control nodes pass it on as it is. |
 | [Admitting queries](query-admission.md) | A backlog that is bounded by its measured time, and what becomes of a query that crashes nodes. |
 | [Large queries under load](large-queries.md) | Cheap states pass costly ones, and `mesh_cbc` labels the smaller side of a border. |
-| [One dispatcher](one-dispatcher.md) | A stall of the queues, a control node that starts, and what replaces the queues. |
+| [One dispatcher](one-dispatcher.md) | Every task is pushed to a worker. What each step gained, and what the queues used to do. |
 | [Direct dispatch](direct-dispatch.md) | Queries go straight to workers, with credits and hedges. The race against JetStream's queues for jobs. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |

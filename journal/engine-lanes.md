@@ -4,8 +4,8 @@ Tasks travel through NATS. With replicated queues, the death of one server added
 Each control node therefore runs an independent server, and lost tasks are simply sent again.
 A dead server then added 0.14 s. This entry also covers heartbeats, large messages, and a race that left queues dead.
 
-Unless marked, figures come from `bench/engine_lanes.cpp` (`cmake --build build --target
-engine_lanes`): 1,000 worker processes, 250 pools, three nats-server 2.9.10, over loopback without
+Unless marked, figures come from `bench/engine_lanes.cpp`, which
+[went with the queues](one-dispatcher.md): 1,000 worker processes, 250 pools, three nats-server 2.9.10, over loopback without
 TLS, on a 32-core Xeon VM that was shared with other builds. Trust the ratios.
 
 ## Lanes, not a cluster

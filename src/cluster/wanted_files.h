@@ -15,7 +15,7 @@
 // From 4 on they are spare (store/disk_cache.h). journal/small-caches.md gives the reasons.
 //
 // A cache holds as much of the list as fits. So a map that is too large for three copies gets two,
-// or one, and referral.h takes each task to a worker that has its shard.
+// or one, and dispatcher.h takes each task to a worker that has its shard.
 #pragma once
 
 #include "analyses/workloads.h"
