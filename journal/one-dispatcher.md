@@ -1,7 +1,7 @@
 # One dispatcher
 
 Jobs went through queues and queries did not. The queues cost a job of a burst 700 messages, and held a tiny job for 40 s after a NATS server had been frozen.
-The stall and two faults of control nodes are mended. **The queues are still there:** their replacement is written and measured, but [has met no fault](#where-it-stands).
+Now every task is pushed to a worker, and NATS only relays. The queues are kept as [a patch](rivals/queues.patch).
 
 ## Three faults
 
@@ -14,7 +14,7 @@ has gone with it. The queue still sees a subscriber, and each dead request swall
 | Ask whether the old connection lives, and subscribe only then | It needs subscriptions that come and go, in code that was about to be deleted. Not built. |
 | **Send an untaken task straight to a worker with a free core** | It does not care why the queue fails. A small job's task goes after 1 s, and any other after 3 s if some workers are idle. |
 
-On 200 replayed workers, a tiny job then took 1.1 s after a freeze, in one run.
+On 200 replayed workers, a tiny job then took 1.1 s after a freeze, in one run. That rule went with the queues.
 
 **A restarted control node reshuffled the caches.** It told each worker of the partners that it had heard so far, so workers took over shards that were not theirs. Six restarts cost 932 MB of fetches.
 It now tells a worker nothing for five seconds, if it has met one that another node had assigned. Without that condition, every new cluster would hear of its first map five seconds late.
@@ -27,6 +27,7 @@ A worker that loses a lane says so on the others, which used to take the five se
 With `query_wait_for_workers_seconds`, a query that finds no worker waits and then begins again. It waits before admission, so its time there is not mistaken for an overload.
 Clients give a query 61 s, so the wait ends at 50. That is enough for a pod on a machine that runs, and seldom for a new machine. The setting is off, because without an autoscaler it only delays the news of an outage.
 The autoscaler counted queries once they had ended, so a waiting one would have started no worker. It now has a gauge for those.
+At first a waiting query was looked at only once it was a second old. Its test found that, by passing through 64 workers in less than a second without an answer.
 
 ## The design
 
@@ -44,6 +45,9 @@ The first attempt was 13 to 23% slower on workers of one core. A full worker han
 | Took a leaf to the member with its shard, by referral | The lead chooses that member in the first place. |
 | Took a leaf away from a pool without the store | The lead prefers workers of other pools for the retry. |
 | Noticed nothing of a dead worker, who pulls no more | This is the cost. A task that is sent to a dead worker waits for its first heartbeat, until the worker is set aside or forgotten. |
+
+An index job's leaves *give way*. They start only on a core that no other leaf wants, always run at a low priority, and have credits of their own.
+With shared credits, a user would have had only half of a worker's cores, since the index job counted as a second user.
 
 A task costs itself, its answer and its heartbeats. A lone job is worth quick heartbeats, since noticing a death is most of what that costs it, and the lanes are idle. The tasks of a busy driver are *calm*:
 their first heartbeat is due only after most have answered.
@@ -80,22 +84,27 @@ The middle column has two changes. Queries have no such roots, so their row show
 - **The target of 30 ms is missed:** the node and NATS take 68 to 85 together, before etcd. No burst came near 1.6 s. We took no profile. Three nodes run only 96 jobs at once, and the client is one Python process; both are suspects.
 - Whether 32 workers stay within 5% is not shown, since the turns differ by a factor of two. Push did nothing for the cost of rest.
 
-## Where it stands
+## What the tests of faults showed
 
-Three patches apply in this order to 945a0017. The first two also merge into 9e284eae without a conflict, where they have not been built.
+The simulator passed at the first try, and so did the 22 trials of real nodes. It gained two options first, which the queues passed too: `--burst` kills leads in their last merge and has all workers connect again at once,
+and `--rest` lets 1,000 workers rest for 20 minutes before a job. Its costs, for the same seeds:
 
-| Patch | What it does | What it has passed |
-|---|---|---|
-| [2](rivals/dispatch-2-no-loops.patch) | Workers are counted, and found by their pool. | See the next row. |
-| [3](rivals/dispatch-3-roots-on-workers.patch) | A busy driver gives a plain census to one worker. | With 2, once: `cluster_test`, 1,200 seeds of the simulator, a comparison with `verify` in which a root's worker dies, and the tests of monitoring and upgrades. No trial of `tests/faults`. |
-| [4](rivals/dispatch-4-push.patch) | It pushes every task, and deletes the queues and referrals: 329 lines in, and 2,109 out. | **Only the benchmarks above.** |
+| | Queues | Push |
+|---|--:|--:|
+| 600 usual seeds: seconds until the jobs were done | 2,693 | 2,540 |
+| The same: steps that workers computed | 23,112 | 23,971 |
+| The same: messages, and for the queues their tasks but not their pulls | 361,000 | 364,000 |
+| 100 bursts: seconds until the jobs were done | 3,676 | 2,793 |
+| The same: steps | 41,613 | 40,823 |
+| The same: messages | 341,000 | 255,000 |
 
-The fourth still needs these, in this order:
+Rewriting the scripts of the rules found more than the faults did:
 
-1. A merge with 9e284eae, which conflicts in five files of `src/cluster`. `Order::gives_way` is not honoured yet.
-2. The simulator, whose lanes the patch has changed, and every fault test. Watch the rule for a pool that lacks the store or hangs, and a job that kills its worker before a calm task's first heartbeat.
-3. The unit tests of `cluster` and `engine`, which no longer compile. Most scripts of `slot.txt`, `lead.txt` and `worker.txt` describe queues, and need successors as strict. So do `test_lost_pulls.py`, `test_s14` and the two files that the patch deletes.
-4. A test of a rest of 20 minutes on 1,000 workers, and the manual.
+- A leaf whose whole pool was silent stood in no line, so the leaves that did took every credit before it. It now stands in line at the workers of other pools.
+- The prototype dealt a cold shard's leaves to all members of its pool, so each would have fetched the shard. They go to the keeper of its first copy, as referrals took them.
+- Once a task had come through a queue, a worker had to remember dead leads ([below](#a-job-that-shows-no-progress-after-its-driver-restarts)). A dead lead sends nothing more, so that went again.
+
+One rule is weaker. A leaf that had spilled could also be taken by its own pool, which might finish first. Now its pool gets it only as the backup of a straggler.
 
 Two ideas were not tried. NATS can tell a sender at once that nobody has an address, which would end the wait for a killed worker's first heartbeat. And once nothing is loaded ahead, pools and seats could give way to one rendezvous hash.
 
