@@ -16,7 +16,7 @@ def add_europe(cluster, folder):
     with rasterio.open(folder / "europe.tif", "w", width=4000, height=4000, count=1, dtype="uint8", crs="EPSG:3035",
                        transform=rasterio.Affine(1000, 0, 2_321_000, 0, -1000, 5_210_000)) as file:
         file.write(np.kron([[1, 2], [2, 1]], np.ones((2000, 2000))).astype("uint8"), 1)
-    cluster.run("import", folder / "europe.tif", "--name", "europe")
+    cluster.run("import", folder / "europe.tif", "--name", "europe", "--fill", "none")
 
 
 def in_degrees(geometries):
