@@ -1,7 +1,7 @@
 # One dispatcher
 
 Jobs went through queues and queries did not. The queues cost a job of a burst 700 messages, and held a tiny job for 40 s after a NATS server had been frozen.
-Now every task is pushed to a worker, and NATS only relays. The queues are kept as [a patch](rivals/queues.patch).
+Now every task is pushed to a worker, and NATS only relays. The queues are kept as [a patch](rivals/queues.patch), which applies to the commit "tests: successors of the tests of queues".
 
 ## Three faults
 
