@@ -19,7 +19,7 @@ from .servers import Bucket, Site, serving
 from .small_maps import ROOT, last_line_as_json, write_map
 
 # These bugs show only within a span of time, which their tests can miss on a busy machine.
-MAY_NOT_SHOW = {"R310"}
+MAY_NOT_SHOW = set()
 # On a busy machine, a race could hide these.
 NEED_IDLE_CORES = {"B80", "G20", "H8", "J61", "V75", "V81"}
 
