@@ -35,20 +35,21 @@ def main() -> None:
     askers = Askers(country, arguments.years, random.Random(arguments.seed))
     target = Target(country, roster["servers"], {}, has_queries=True)
     opening = b'{"raster":' + json.dumps([map_name(country, year) for year in askers.years]).encode()
-    print("| Place | Legend | Workers' us a map | Control nodes' | Median wait, ms |\n|---|---|--:|--:|--:|")
+    print("| Place | Legend | Workers' us a map | Of those, in tasks | Control nodes' | Median wait, ms |\n|---|---|--:|--:|--:|--:|")
     for kind in arguments.kinds:
         for legend in arguments.legends:
-            before, waits = cpu_ticks(arguments.folder), []
+            before, waits, in_tasks = cpu_ticks(arguments.folder), [], 0.0
             for number in range(COUNTS[kind]):
                 question = askers.about(kind, country.towns[number % len(country.towns)])
                 legends = {"official": {"reclass": OFFICIAL_RECLASS}, "none": {}, "new": askers.own_legend()}
                 question.options = legends[legend]
                 body, began = json.loads(opening + target.members(question)), time.monotonic()
-                client.fetch("POST", "/v1/query", body)
+                text = client.fetch("POST", "/v1/query", body)
                 waits.append(time.monotonic() - began)
+                in_tasks += 1e6 * json.loads(text)["run"]["core_seconds"] / COUNTS[kind] / arguments.years
             ticks = cpu_ticks(arguments.folder) - before
             worker, control = (1e4 * ticks[role] / len(waits) / arguments.years for role in ("worker", "control"))
-            print(f"| {kind} | {legend} | {worker:,.0f} | {control:,.0f} | {1000 * statistics.median(waits):.1f} |", flush=True)
+            print(f"| {kind} | {legend} | {worker:,.0f} | {in_tasks:,.0f} | {control:,.0f} | {1000 * statistics.median(waits):.1f} |", flush=True)
 
 
 if __name__ == "__main__":

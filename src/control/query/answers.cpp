@@ -349,7 +349,8 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
   TRY(queue.check_room(gathering->asker));
   const uint64_t most_cost = pieces_ <= cores / 4 ? cost_of_piece_when_idle : cost_of_piece;
   ++queries_ordered_;
-  std::vector<QueryPiece> parts = gathering->plan->pieces_of(layers, most_cost);
+  std::vector<QueryPiece> parts =
+      gathering->plan->pieces_of(layers, most_cost, context_.store.is_remote());
   const uint64_t piece_bytes = copies_of_order * largest_order_bytes(*gathering->plan);
   const uint64_t at_once = std::max<uint64_t>(1, bytes_for_running_pieces / piece_bytes);
   TRY(gathering->reserve(gathering->plan->memory_bytes +

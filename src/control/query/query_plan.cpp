@@ -41,9 +41,11 @@ constexpr uint64_t little_cost = uint64_t{1} << 26;
 constexpr uint64_t max_cost_on_one_worker = uint64_t{1} << 31;
 constexpr uint64_t max_cost = uint64_t{1} << 38;
 
-// Each further piece would read the same part of a history again. A circle of 10 km in nine years
-// of 10 m costs about half of this.
-constexpr uint64_t most_cost_of_piece_of_history = 80'000'000;
+// Each further piece reads the same part of a history again. So a piece of one may cost this many
+// times the usual. From a bucket, that holds a circle of 10 km in nine years
+// (journal/histories.md).
+constexpr uint64_t longer_piece_from_a_bucket = 5;
+constexpr uint64_t longer_piece_from_a_folder = 2;
 
 // The root of a piece that is cut by place holds the results of all its layers.
 constexpr uint64_t most_entries_of_layers_together = 4096;
@@ -186,7 +188,6 @@ bool can_join_piece(const LayerPlan& layer, const LayerPlan& last, uint64_t cost
                     uint64_t most_cost) {
   if (layer.order != last.order || layer.history != last.history) return false;
   if (layer.order->form != OrderForm::whole_query) return !layer.history.empty();
-  if (!layer.history.empty()) most_cost = std::max(most_cost, most_cost_of_piece_of_history);
   return cost_of_piece + layer.cost <= most_cost;
 }
 
@@ -344,10 +345,12 @@ Result<QueryPlan> plan_query(const std::string& account,
 }
 
 std::vector<QueryPiece> QueryPlan::pieces_of(std::span<const size_t> some_layers,
-                                             uint64_t most_cost) const {
+                                             uint64_t usual_cost, bool is_store_remote) const {
+  const uint64_t longer = is_store_remote ? longer_piece_from_a_bucket : longer_piece_from_a_folder;
   std::vector<QueryPiece> pieces;
   for (const size_t number : some_layers) {
     const LayerPlan& layer = layers[number];
+    const uint64_t most_cost = layer.history.empty() ? usual_cost : longer * usual_cost;
     if (pieces.empty() || !can_join_piece(layer, layers[pieces.back().layers.back()],
                                           pieces.back().cost, most_cost)) {
       pieces.emplace_back();

@@ -2,8 +2,8 @@
 //
 //     A farm in 40 years       a piece or a few, each of which one worker does whole
 //     A town in 40 years       whole pieces of a few years each, which run side by side
-//     A town with a history    one piece for all its years, so that its blocks are read once
-//     A county with a history  the same, but it is cut by place
+//     A town with a history    fewer and longer pieces, since each reads the blocks of all years
+//     A county with a history  one piece for all years, which is cut by place
 //     A state in 40 years      a piece for each year, which is cut by place as a job is
 //     mesh_cbc of a farm       the same, for the years whose landmarks are not known
 //
@@ -52,10 +52,10 @@ struct QueryPlan {
   bool has_outrun_its_price = false;  // It was small until then.
   uint64_t memory_bytes = 0;          // Of its orders and polygons.
 
-  // Layers are added to a whole piece while it costs no more than `most_cost`. Those of one history
-  // stay together up to a higher cost, and also if they are cut by place.
+  // Layers are added to a whole piece while it costs no more than `usual_cost`. Those of one
+  // history stay together up to a higher cost, and also if they are cut by place.
   [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,
-                                                  uint64_t most_cost) const;
+                                                  uint64_t usual_cost, bool is_store_remote) const;
   [[nodiscard]] Order order_of(const QueryPiece& piece) const;
 
   // A query of its own, which finds the landmarks that these layers need.
