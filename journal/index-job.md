@@ -73,3 +73,14 @@ Every other folder is dead only if a record says so. An index is dead if no reco
 Two things bound the harm: the area `indexes/` holds nothing else, and both folder names must be ids of sixteen hexadecimal digits. Folders of a pending job are spared, and only a pending job can list one.
 
 Index bytes could count towards `max_map_bytes_per_user`. But a restore from the trash checks that quota, so an index could then block one. They have an equal allowance of their own.
+
+## On one machine
+
+`import --to --tables` runs the same builder on threads. On a synthetic continent of 268 M cells, that took 5.2 core-seconds and 3.5 MB, beside 13.3 MB of cells.
+A census under a new legend then took 1.7 to 2.2 core-ms, against 17 to 20 from the folds that such a folder always has. So they are built only on request.
+
+## How it was tested
+
+- `simulate --indexes` indexes every map, rechecks every answer, and has clients declare legends and report faults. Its maps are too small for real tables, so it tests the records, the listing and the collector.
+- `tests/cluster/test_index_faults.py` kills or freezes the driver or the workers once a build has begun, while a client compares its answers with those from the cells.
+- `tests/cluster/test_automatic_indexes.py` changes the digests in a real table and seals it again. The wrong answer is given once, and then caught. The first version of that test changed only digests that no job used, and so planted nothing.

@@ -49,6 +49,12 @@ void add_import_command(CLI::App& app) {
   // the index (0.092 to 0.29 bytes a cell) and are repaid only after some 25 jobs. Turn it on for a
   // map that will get that many jobs with small regions. See journal/cut-packs.md.
   command.add_flag("--for-regions", options->for_regions, for_regions_help)->needs("--to");
+  // A census of 268 M cells then takes 2 core-ms in place of 19. Off because building them takes as
+  // long as 300 such jobs; turn it on for a map that will get more. See journal/index-job.md.
+  command
+      .add_flag("--tables", options->with_tables,
+                "With --to: tables, which answer the whole map under any legend at once")
+      ->needs("--to");
   command.add_option("--name", options->target.name, "A name for it on the cluster")
       ->type_name("NAME");
   // Saves removing the name's holder first, which was not measured. Off so that a slip destroys

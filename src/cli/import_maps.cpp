@@ -7,6 +7,7 @@
 #include "cli/given_changes.h"
 #include "cli/import_to_folder.h"
 #include "cli/local_layers.h"
+#include "cli/local_tables.h"
 #include "cli/raster_to_import.h"
 #include "control/names.h"
 #include "edits/corrected_map.h"
@@ -192,7 +193,8 @@ Result<> import_here(const ImportPlan& plan, const std::vector<OverlayChoice>& o
     TRY_ASSIGN(auto corrections, as_bad_input(open_corrections(given, known)));
     map = corrected(map, std::move(corrections));
   }
-  return import_to_folder(*map, plan.folder, plan.threads, plan.for_regions);
+  TRY(import_to_folder(*map, plan.folder, plan.threads, plan.for_regions));
+  return plan.with_tables ? build_local_tables(plan.folder, plan.threads) : Result<>();
 }
 
 Result<> import_to_folders(const Plans& plans) {

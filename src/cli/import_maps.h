@@ -21,6 +21,7 @@ struct ImportPlan {
   MapTarget target;
   bool upload = false;
   bool for_regions = false;
+  bool with_tables = false;
   int threads = 1;
 };
 

@@ -204,6 +204,27 @@ TEST_F(AdmissionTest, SyntheticImportsTakeTheirRoomBeforeTheyRun) {
   EXPECT_EQ(synth("one-more", 1'000'000).error().problem, Problem::conflict);
 }
 
+TEST_F(AdmissionTest, AmongManyMapsANodeSeesAnothersChangeAtOnce) {
+  Transaction many;
+  for (int i = 0; i < 400; ++i) {
+    const MapRecord map{
+        .name = std::to_string(i), .has_current_grid = true, .has_judged_codes = true};
+    many.puts.push_back({keys::maps + map.name, encode_record(map)});
+  }
+  Node& first = add_node();
+  Node& second = add_node();
+  ASSERT_TRUE(first.control.context.key_value.transact(many));
+  LedgerSession& ledger = second.control.context.ledger;
+  for (int round = 0; round < 3; ++round) {
+    const Json request{{"name", "land"}, {"overwrite", true}, {"synth", {{"size", {64, 64}}}}};
+    const std::string id = submit(first, {admin, "", true, request}).value().job.id;
+    run_until([&] { return ledger.live().pending.contains(id); });
+    ASSERT_EQ(finish(first, id).state, JobState::done);
+    ASSERT_TRUE(await<void>([&](auto reply) { ledger.catch_up(reply); }));
+    EXPECT_EQ(ledger.live().maps.at("land").record.version, id);
+  }
+}
+
 TEST_F(AdmissionTest, OfTwoImportsToOneNameTheLaterFails) {
   Node& first = add_node();
   Node& second = add_node();
