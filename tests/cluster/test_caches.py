@@ -75,7 +75,7 @@ def test_small_caches_are_used_well(new_cluster, s3_server):
     size = (24576, 16384)
 
     def cluster_with(workers, cache_bytes=1 << 30):
-        cluster = cluster_on_s3(new_cluster, s3_server, workers, int(cache_bytes))
+        cluster = cluster_on_s3(new_cluster, s3_server, workers, int(cache_bytes), more=("--set", "index_min_cells=0"))
         assert cluster.wait(cluster.submit_synth("land", size=size))["state"] == "done"
         return cluster
 

@@ -22,7 +22,7 @@ def bytes_in(folder):
 
 
 def test_w51_workers_that_share_a_cache_keep_to_its_ceiling_together(new_cluster):
-    cluster = new_cluster("--control-nodes", 1, "--set", f"cache_bytes={6 * MIB}", workers=4)
+    cluster = new_cluster("--control-nodes", 1, "--set", f"cache_bytes={6 * MIB}", "--set", "index_min_cells=0", workers=4)
     cluster.run("synth", "--name", "land", "--size", "32768x16384")
 
     def has_settled_within_it():
