@@ -69,6 +69,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The cluster | |
 |---|---|
 | [Stored tables](stored-tables.md) | The totals for every set of classes, so that any legend on a whole map reads a few kB. |
+| [Many maps](many-maps.md) | A poll that leaves out the maps, and the quotas that hold an atlas. |
 | [The index job](index-job.md) | Where stored indexes lie, and how they are built, withdrawn and collected. |
 | [A query is a read](queries.md) | One request with no record, whole or in parts, and several maps as layers. |
 | [A query's path through a control node](query-path.md) | A probe of the ledger beside the work, one offloaded step, and text that is copied once. |

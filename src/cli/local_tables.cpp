@@ -27,8 +27,8 @@ Result<Outcome> run_pass_of_builder(const Workload& pass, int threads) {
   in_parallel(threads, parts.size(), [&](const auto& next) {
     for (auto leaf = next(); leaf && !error.failed(); leaf = next()) {
       LeafWatch watch;
-      error.note(pass.run_leaf(parts[*leaf].branch.rect, watch).map([&](Product product) {
-        answers[*leaf] = std::move(product.bytes);
+      error.note(pass.run_leaf(parts[*leaf].branch.rect, watch).map([&](const Product& product) {
+        answers[*leaf] = product.bytes;
       }));
       if (progress) progress(1);
     }

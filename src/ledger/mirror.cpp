@@ -62,6 +62,7 @@ Read Mirror::next_poll() const {
 std::vector<Read> Mirror::short_poll() const {
   if (start_afresh_ || short_polls_left_ == 0) return {};
   std::vector<Read> reads;
+  reads.reserve(prefixes_of_short_polls.size());
   for (const std::string* prefix : prefixes_of_short_polls)
     reads.push_back({.key = *prefix, .prefix = true, .written_after = revision_});
   return reads;

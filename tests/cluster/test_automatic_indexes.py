@@ -10,7 +10,7 @@ import pytest
 from api_checks import accepted, census, new_user
 from local_cluster import eventually
 from test_monitoring import figure
-from test_stored_indexes import QUICK, SIZE, add_map, answer, has_tables, heads, index, routes
+from test_stored_indexes import QUICK, SIZE, add_map, answer, has_tables, heads, index, routes, store_halves
 from test_upgrade import RELEASES, counts, restart_on
 from test_worker_rights import OPERATIONS
 
@@ -143,3 +143,25 @@ def test_a_wrong_entry_is_caught_and_no_node_gives_its_answer_again(new_cluster,
     index(cluster, "land")
     assert "tables" in str(routes(cluster, "land")) and census(cluster, *asking, "land", *groups) == right
     eventually(lambda: figure(cluster, "maps_with_wrong_indexes") == 0)
+
+
+def test_no_right_answer_is_taken_for_a_wrong_one(new_cluster):
+    cluster = new_cluster(*QUICK, "--set", "recheck_percent=100", "--control-nodes", 1, workers=2)
+    for seed in 1, 2:
+        add_map(cluster, f"year_{seed}", seed)
+    store_halves(cluster, "belts", top=900)
+    assert cluster.request("PUT", "/v1/maps/year_2/legend", json={"legend": {"10": {"name": "Wood"}}}).ok
+    index(cluster, "year_*")
+    place = ("--window", "3900,100,500,400")
+    questions = [
+        ("query", "year_*"), ("query", "year_2", "--count-boundary"), ("submit", "year_*", "--wait", "--connectivity", 4),
+        ("query", "year_*", *place), ("query", "year_2", *place, "--edge-depth", 2, "--reclass", "20=nodata"),
+        ("query", "year_*", *place, "--grid", 100), ("query", "year_*", *place, "--metrics", "all"),
+        ("query", "year_*", *place, "--metrics", "area_md,gyrate_mn", "--convention", "landscapemetrics"),
+        ("query", "year_*", *place, "--mask", "year_1:10"), ("query", "year_*", "--region-set", "belts"),
+    ]
+    for number, words in enumerate(questions, 1):
+        cluster.run(*words)
+        eventually(lambda number=number: figure(cluster, 'rechecks_total{outcome="equal"}', [0]) >= number
+                   or figure(cluster, 'rechecks_total{outcome="different"}', [0]))
+        assert figure(cluster, 'rechecks_total{outcome="different"}', [0]) == 0, words
