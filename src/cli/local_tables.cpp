@@ -54,6 +54,10 @@ Result<> build_local_tables(const std::string& folder, int threads) {
     TRY_ASSIGN(const Outcome outcome, run_pass_of_builder(*pass, threads));
     next = outcome.next_pass;
   }
+  TRY_ASSIGN(const auto objects, store->list(inputs.folder));
+  for (const ObjectInfo& object : objects) {
+    if (object.key.starts_with(inputs.folder + "scratch")) TRY(store->remove(object.key));
+  }
   return {};
 }
 
