@@ -1,8 +1,10 @@
 """Nodes die and freeze in the middle of a build, while clients go on asking."""
 
+import contextlib
 import os
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -30,8 +32,8 @@ def layers(response):
 
 def keep_asking(cluster, expected, dice, stop):
     """Returns how many answers it got. Only rpr depends on max_classes, so by that no answer is remembered."""
-    answers = 0
-    while not stop.wait(0.05):
+    answers, give_up = 0, time.monotonic() + 60
+    while not stop.wait(0.05) or (answers == 0 and time.monotonic() < give_up):
         number = dice.randrange(len(QUESTIONS))
         connectivity = dice.choice([4, 8])
         question = {**QUESTIONS[number], "max_classes": dice.randrange(100, 10**6), "metrics": METRICS, "connectivity": connectivity}
@@ -44,6 +46,12 @@ def keep_asking(cluster, expected, dice, stop):
             assert layers(response) == expected[number, connectivity]
             answers += 1
     return answers
+
+
+def stored_bytes(cluster):
+    """Nothing if the collector has just removed what a zombie wrote."""
+    with contextlib.suppress(FileNotFoundError):
+        return sum(file.stat().st_size for file in stored_files(cluster, "indexes") if file.suffix != ".tmp")
 
 
 def strike(cluster, fault, job):
@@ -90,6 +98,6 @@ def test_a_fault_in_a_build_costs_no_answer_and_leaves_only_whole_indexes(new_cl
               for name in YEARS for each in described(cluster, name)["indexes"]}
     eventually(lambda: {file.parent for file in stored_files(cluster, "indexes")} == {head.parent for head in heads(cluster)}
                and len(heads(cluster)) == len(listed))
-    assert sum(file.stat().st_size for file in stored_files(cluster, "indexes") if file.suffix != ".tmp") == sum(each[1] for each in listed)
+    eventually(lambda: stored_bytes(cluster) == sum(each[1] for each in listed))
     assert str(routes(cluster, "year_*", "--metrics", "np")).count("tables") == len(YEARS)
     assert figure(cluster, "faulty_indexes_total") == figure(cluster, 'rechecks_total{outcome="different"}') == 0
