@@ -21,7 +21,7 @@ from .layers import Layers
 from .local import import_by_program, import_corrections, whole_if_possible
 from .names import change_name, condition_for, new_key
 from .options import FilePath, ImportOptions, JobOptions, flags_of, flags_of_import, request_of
-from .program import call_program
+from .program import call_program, find_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
 from .regions import Regions, geojson_to_keep
@@ -104,7 +104,7 @@ class Client:
         A portal names the `visitor` who asks, so that its visitors take turns within its share.
         With `explain`, the result's `run` has the route of each map and a timeline.
         """
-        request, regions = _request_for(name, region_set, options)
+        request, regions = _request_for(name, region_set, options, self._connection)
         if explain:
             request["explain"] = True
         # A node gets all the time that a query may take, so it must first show that it is not frozen.
@@ -141,7 +141,7 @@ class Client:
         One `key` makes one job, so a script that is run again can find its jobs again. With
         `kind="change"`, give two names.
         """
-        request, regions = _request_for(name, region_set, options)
+        request, regions = _request_for(name, region_set, options, self._connection)
         status = self._connection.ask(
             "POST",
             "/v1/jobs",
@@ -207,7 +207,8 @@ class Client:
         """
         options: dict[str, Any] = {"reclass": reclass, "group": group, "legend": legend, **more}
         may_be_a_list = re.search(r"(json|\.txt|/search)(\?|$)|/collections/|\*", raster) if isinstance(raster, str) else None
-        is_plain = "*" not in name and not may_be_a_list and all(each is None for each in options.values())
+        of_classes: Any = {} if find_program() else {"reclass": reclass, "group": group, "legend": legend}
+        is_plain = "*" not in name and not may_be_a_list and all(options[key] is None for key in options.keys() - of_classes)
         place = cell_size, origin, crs
         is_url = isinstance(raster, str) and raster.startswith(URL_SCHEMES)
         if is_url and is_plain and not isinstance(band, str) and all(each is None for each in place):
@@ -215,6 +216,7 @@ class Client:
             fills = ",".join(map(str, fill)) if isinstance(fill, (list, tuple)) else fill
             values = {"nodata": whole_if_possible(nodata), "fill": fills}
             source |= {key: str(value) for key, value in values.items() if value is not None}
+            source |= request_of(of_classes, self._connection)
             source |= condition_for(self._connection, "maps", name) | {"name": name, "overwrite": overwrite}
             status = self._connection.ask("POST", "/v1/maps", json=source, headers=new_key()).json()
             Job(self._connection, status["id"]).wait_for_import(progress)
@@ -257,7 +259,7 @@ class Client:
 
         `reclass` or `group` declares a legend. The large regions of each `region_set` get tables too.
         """
-        request = request_of({"reclass": reclass, "group": group, "region_field": region_field})
+        request = request_of({"reclass": reclass, "group": group, "region_field": region_field}, self._connection)
         if region_set is not None:
             request["region_set"] = region_set if isinstance(region_set, str) else list(region_set)
         request["raster"] = name if isinstance(name, str) else list(name)
@@ -284,16 +286,16 @@ class Client:
         overwrite: bool = False,
         private: bool = False,
     ) -> None:
-        """Keeps polygons and their names for `region_set`. A path needs the program.
+        """Keeps polygons and their names for `region_set`.
 
         Only you and admins see a `private` set, and the jobs that use it.
         """
-        if isinstance(regions, (str, os.PathLike)):
+        if isinstance(regions, (str, os.PathLike)) and find_program():
             flags = {"region_field": region_field, "region_layer": region_layer, "overwrite": overwrite or None}
             words = ["regions", "add", *flags_of(flags | {"private": private or None}), "--", name, os.fspath(regions)]
             call_program(words, False, self._environment())
             return
-        geojson = geojson_to_keep(Regions(regions, region_field))
+        geojson = geojson_to_keep(Regions(regions, region_field, region_layer))
         self._put_set(name, geojson, overwrite, private)
 
     def add_shapes(self, shapes: Any, name: str, *, use: str, overwrite: bool = False, private: bool = False) -> None:
@@ -339,10 +341,10 @@ def _no_shapes() -> dict[str, Any]:
 
 
 def _request_for(
-    name: str | Sequence[str], region_set: str | None, options: JobOptions
+    name: str | Sequence[str], region_set: str | None, options: JobOptions, cluster: Connection
 ) -> tuple[dict[str, Any], Regions | None]:
     is_list = isinstance(name, Iterable) and not isinstance(name, str)
-    request = request_of(options) | {"raster": list(name) if is_list else name}
+    request = request_of(options, cluster) | {"raster": list(name) if is_list else name}
     request |= {option: for_a_cluster(option, value) for option, value in shapes_in(options).items()}
     if regions := Regions.of_job(options):
         if region_set:

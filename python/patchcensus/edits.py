@@ -12,7 +12,8 @@ import pandas as pd
 from .declared import OPTION_TYPES
 from .errors import BadInput
 from .geojson import LINES, POLYGONS, Encoded, collection_of, encode
-from .program import call_program
+from .program import call_program, find_program
+from .without_the_program import read_with_geopandas
 
 _FIELDS = ("class", "width", "name")
 
@@ -43,7 +44,10 @@ def for_a_cluster(option: str, shapes: Any) -> Any:
 
 def as_geojson(option: str, shapes: Any) -> Any:
     if isinstance(shapes, (str, os.PathLike)):
-        return Encoded(call_program(["shapes", f"--as={option}", "--", os.fspath(shapes)], False))
+        if find_program():
+            return Encoded(call_program(["shapes", f"--as={option}", "--", os.fspath(shapes)], False))
+        path, _, layer = os.fspath(shapes).partition("|layername=")
+        shapes = read_with_geopandas(path, "name", layer or None, option)
     if isinstance(shapes, Mapping):
         return dict(shapes)
     if hasattr(shapes, "wkb"):

@@ -9,9 +9,10 @@ from typing import TYPE_CHECKING, Any, TypedDict
 import numpy as np
 import pandas as pd
 
+from .connection import Connection
 from .declared import OPTION_TYPES, DeclaredOptions, FilePath
 from .errors import BadInput
-from .program import call_program
+from .program import call_program, find_program
 
 __all__ = ["FilePath", "JobOptions", "flags_of", "regions_in", "request_of"]
 
@@ -80,7 +81,7 @@ def flags_of_import(options: Mapping[str, Any]) -> dict[str, Any]:
     return own | {"job": json.dumps(request_of(shared))}
 
 
-def request_of(options: JobOptions) -> dict[str, Any]:
+def request_of(options: JobOptions, cluster: Connection | None = None) -> dict[str, Any]:
     """The job's JSON, less the regions and other shapes. Judging the values is left to the program."""
     if unknown := sorted(set(options) - set(JobOptions.__annotations__)):
         known = ", ".join(JobOptions.__annotations__)
@@ -100,10 +101,9 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         elif OPTION_TYPES.get(name) == "names" and isinstance(value, str):
             request[name] = [each.strip() for each in value.split(",")]
         elif OPTION_TYPES.get(name) == "legend" and _names_a_file(value):
-            words = ["legend", "--format=json", "--", os.path.abspath(value)]
-            request[name] = json.loads(call_program(words, False))
+            request[name] = _table_as("legend", os.path.abspath(value), cluster)
         elif name in ("reclass", "group") and isinstance(value, (str, os.PathLike)) and ".csv" in os.fspath(value).lower():
-            request[name] = json.loads(call_program(["legend", f"--as={name}", "--", os.fspath(value)], False))
+            request[name] = _table_as(name, os.fspath(value), cluster)
         elif name == "years" and isinstance(value, list) and value and value == list(range(value[0], value[-1] + 1)):
             request[name] = f"{value[0]}..{value[-1]}"
         elif name == "mask" and isinstance(value, os.PathLike):
@@ -113,6 +113,20 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         if not _is_finite(request[name]):
             raise BadInput(f"The job's {name} has a missing or infinite number; leave that out.")
     return request
+
+
+def _table_as(option: str, name: str, cluster: Connection | None) -> Any:
+    """The program reads it, or else the cluster does. A table of rules may have :FROM:TO after its name."""
+    if cluster is None or find_program():
+        return json.loads(call_program(["legend", "--format=json" if option == "legend" else f"--as={option}", "--", name], False))
+    path = name if option == "legend" else name[: name.lower().rfind(".csv") + 4]
+    try:
+        with open(path, "rb") as file:
+            content = file.read()
+    except OSError as error:
+        raise BadInput(f"{path} cannot be read ({error.strerror}); check its name.") from error
+    asked = {"as": option, "name": os.path.basename(path) + name[len(path) :]}
+    return cluster.ask("POST", "/v1/class-tables", params=asked, data=content).json()["value"]
 
 
 def flags_of(values: Mapping[str, Any]) -> list[str]:

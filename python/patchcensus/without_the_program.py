@@ -1,4 +1,4 @@
-"""A file of regions, on a machine that only talks to a cluster.
+"""A file of regions or other shapes, on a machine that only talks to a cluster.
 
 geopandas passes over what GDAL cannot read, or leaves it without a shape. So the table must have a shape
 for each feature that the file states or, in JSON, that Python finds there.
@@ -17,14 +17,13 @@ from .shapes import import_geopandas
 _BETWEEN_RECORDS = re.compile(r"\s*")  # That includes the record separator.
 
 
-def read_with_geopandas(path: str, field: str, layer: str | None) -> Any:
+def read_with_geopandas(path: str, field: str, layer: str | None, what: str = "polygons") -> Any:
     geopandas = import_geopandas()
     try:
         table = _whole_layer(geopandas, os.path.expanduser(path), layer)
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
-        raise BadInput(
-            f"{path} cannot be read as polygons ({error}); mend that, install the program, or pass a GeoDataFrame."
-        ) from error
+        reason = str(error) if what == "polygons" else str(error).replace("region_layer", "|layername= after its name")
+        raise BadInput(f"{path} cannot be read as {what} ({reason}); mend that, or pass a GeoDataFrame.") from error
     alike = [name for name in table.columns if name.lower() == field.lower()]
     return table.rename(columns={alike[0]: field}) if alike and field not in alike else table
 

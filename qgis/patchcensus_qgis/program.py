@@ -6,10 +6,10 @@ QGIS's Python cannot see the environment that holds the wheel, so this uses no c
 import json
 import os
 import re
-import select
 import shutil
 import subprocess
 import tempfile
+import threading
 
 from processing.core.ProcessingConfig import ProcessingConfig
 from qgis.core import QgsProcessingException
@@ -20,7 +20,7 @@ PROGRAM_SETTING = "PATCHCENSUS_PROGRAM"
 def find_program():
     chosen = ProcessingConfig.getSetting(PROGRAM_SETTING) or os.environ.get("PATCHCENSUS")
     # pipx installs into ~/.local/bin, which is often missing from a desktop's PATH.
-    for place in [chosen] if chosen else ["patchcensus", "~/.local/bin/patchcensus"]:
+    for place in [chosen] if chosen else ["patchcensus", "~/.local/bin/patchcensus", "~/.local/bin/patchcensus.exe"]:
         if found := shutil.which(os.path.expanduser(place)):
             return found
     raise QgsProcessingException(
@@ -33,12 +33,17 @@ def run_program(words, feedback, as_shown):
     """Returns the result that it prints as JSON. `as_shown` rewrites a text for the user."""
     command = [find_program(), *words]
     feedback.pushCommandInfo(subprocess.list2cmdline(map(as_shown, command)))
-    ours, theirs = os.openpty()  # The program reports its progress only to a terminal.
-    with open(ours, "rb", buffering=0) as terminal, tempfile.TemporaryFile() as output:
-        with open(theirs, "wb") as errors:
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=errors)
-        with process:
-            said = _follow(process, terminal, feedback)
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=subprocess.PIPE,
+            bufsize=0,
+            env={**os.environ, "PATCHCENSUS_PROGRESS": "1"},
+            creationflags=getattr(subprocess, "CREATE_NO_WINDOW", 0),
+        ) as process:
+            said = _follow(process, feedback)
         if feedback.isCanceled():
             raise QgsProcessingException("The census was cancelled.")
         if process.returncode != 0:
@@ -50,16 +55,22 @@ def run_program(words, feedback, as_shown):
         return json.loads(output.read()) if "--format=json" in words else None
 
 
-def _follow(process, terminal, feedback):
+def _follow(process, feedback):
+    """A thread reads, since Windows cannot wait on a pipe with a timeout."""
     said = b""
-    while not feedback.isCanceled():
-        if not select.select([terminal], [], [], 0.1)[0]:
-            continue
-        try:
-            said = said[-4096:] + terminal.read(4096)
-        except OSError:  # How a terminal says that its other end has closed.
-            return said.decode(errors="replace")
+
+    def read():
+        nonlocal said
+        while news := process.stderr.read(4096):
+            said = said[-4096:] + news
+
+    reader = threading.Thread(target=read, daemon=True)
+    reader.start()
+    while reader.is_alive() and not feedback.isCanceled():
+        reader.join(0.1)
         if percentages := re.findall(rb"\] +(\d+)%", said):
             feedback.setProgress(int(percentages[-1]))
-    process.terminate()
-    return ""
+    if feedback.isCanceled():
+        process.terminate()
+    reader.join()
+    return said.decode(errors="replace")

@@ -131,18 +131,29 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
   list(result = result, region_values = if (is.null(options[["radii"]])) regions[c("names", "values")])
 }
 
+# The program reads it, or else the cluster does. A table of rules may have :FROM:TO after its name.
+table_as <- function(option, name, cluster) {
+  if (is.null(cluster) || nzchar(find_program())) {
+    how <- if (option == "legend") "--format=json" else paste0("--as=", option)
+    return(jsonlite::parse_json(call_program(c("legend", how, "--", name))))
+  }
+  path <- if (option == "legend") name else sub("(.*[.]csv).*", "\\1", name, ignore.case = TRUE)
+  if (!utils::file_test("-f", path) || file.access(path, 4) != 0) refuse(path, " cannot be read; check its name.")
+  shown <- curl::curl_escape(enc2utf8(paste0(basename(path), substring(name, nchar(path) + 1))))
+  ask(cluster, paste0("/v1/class-tables?as=", option, "&name=", shown), body = bytes_in(path))$value
+}
+
 # The job's JSON, as a list. The program judges the names and the values.
-request_of <- function(options) {
+request_of <- function(options, cluster = NULL) {
   options <- Filter(Negate(is.null), options)
   legend <- options[["legend"]]
   if (is.character(legend) && is.null(names(legend)) && any(grepl("[./]", legend))) {
-    words <- c("legend", "--format=json", "--", path.expand(legend))
-    options[["legend"]] <- jsonlite::parse_json(call_program(words))
+    options[["legend"]] <- table_as("legend", path.expand(legend), cluster)
   }
   for (name in intersect(c("reclass", "group"), names(options))) {
     table <- options[[name]]
     if (!is.character(table) || !is.null(names(table)) || !identical(grepl("[.]csv", table, ignore.case = TRUE), TRUE)) next
-    options[[name]] <- jsonlite::parse_json(call_program(c("legend", paste0("--as=", name), "--", path.expand(table))))
+    options[[name]] <- table_as(name, path.expand(table), cluster)
   }
   request <- Map(function(name, value) {
     if (name %in% list_options) as.list(in_order(name, value)) else json_value(name, value)

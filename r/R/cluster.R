@@ -25,7 +25,7 @@ query <- function(x, ..., patches = FALSE, visitor = NULL) {
   options <- list(...)
   job <- run_job(map, options, run = function(map, options, polygons, ...) {
     if (patches) options$patches <- TRUE
-    body <- body_of_job(if (patches) map$name else as.list(map$name), options, polygons)
+    body <- body_of_job(map$cluster, if (patches) map$name else as.list(map$name), options, polygons)
     # A node gets all the time that a query may take, so it must first show that it is not frozen.
     if (length(map$cluster$servers) > 1) ask(map$cluster, "/healthz")
     ask(map$cluster, "/v1/query", body = body, takes_seconds = longest_query_seconds, visitor = visitor)
@@ -54,17 +54,17 @@ on_one_cluster <- function(x) {
   maps[[1]]
 }
 
-body_of_job <- function(raster, options, polygons) {
+body_of_job <- function(cluster, raster, options, polygons) {
   names(options)[names(options) == "region_set"] <- "regions"
   options <- c(with_shapes_to_send(options), list(regions = polygons))
   # Shapes are JSON already.
   shapes <- Filter(is.raw, options)
-  request <- to_json(c(list(raster = raster), request_of(Filter(Negate(is.raw), options))))
+  request <- to_json(c(list(raster = raster), request_of(Filter(Negate(is.raw), options), cluster)))
   do.call(as_bytes, c(sub("}$", "", request), rbind(as.list(sprintf(',"%s":', names(shapes))), unname(shapes)), "}"))
 }
 
 submit_job <- function(map, options, polygons) {
-  ask(map$cluster, "/v1/jobs", body = body_of_job(map$name, options, polygons), key = new_key(),
+  ask(map$cluster, "/v1/jobs", body = body_of_job(map$cluster, map$name, options, polygons), key = new_key(),
       takes_seconds = if (is.null(polygons) && !any(shape_options %in% names(options))) 0 else 20)
 }
 
@@ -89,11 +89,28 @@ wait_until_done <- function(cluster, job) {
 
 index_maps <- function(x, reclass = NULL, group = NULL, region_set = NULL, region_field = NULL, wait = TRUE) {
   map <- on_one_cluster(x)
-  request <- request_of(list(reclass = reclass, group = group, region_field = region_field))
+  request <- request_of(list(reclass = reclass, group = group, region_field = region_field), map$cluster)
   body <- to_json(c(list(raster = as.list(map$name), region_set = as.list(region_set)), request))
   job <- ask(map$cluster, "/v1/indexes", body = body, key = new_key())
   if (wait) wait_until_done(map$cluster, job)
   invisible(job$id)
+}
+
+# One file, which the workers can fetch and import with no help from the program.
+is_plain_url <- function(x, name, band, place, more) {
+  is_url <- is.character(x) && identical(grepl("^(https?|s3|file)://", x), TRUE)
+  is_url && !grepl("(json|[.]txt|/search)([?]|$)|/collections/|[*]", x) && !grepl("*", name, fixed = TRUE) &&
+    !is.character(band) && is.null(unlist(place)) && all(names(more) %in% c("reclass", "group", "legend"))
+}
+
+import_url <- function(url, to, overwrite, band, values, options) {
+  listed <- ask(to$cluster, "/v1/maps?partial=true")
+  same <- Filter(function(map) map$name == to$name, c(listed$maps, listed$unconfirmed))
+  condition <- if (length(same) > 0) list(if_revision = same[[1]]$revision) else list(if_revision = 0, free_since = listed$revision)
+  request <- c(list(url = url, name = to$name, overwrite = overwrite), if (!is.null(band)) list(band = band), condition,
+               lapply(Filter(Negate(is.null), values), flag_value), request_of(options, to$cluster))
+  wait_until_done(to$cluster, ask(to$cluster, "/v1/maps", body = to_json(request), key = new_key()))
+  invisible(to)
 }
 
 run_on_cluster <- function(map, options, polygons, files, overwrite) {

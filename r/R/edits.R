@@ -25,8 +25,11 @@ with_shapes_to_send <- function(options) {
 }
 
 shapes_as_geojson <- function(option, shapes) {
-  if (is.character(shapes)) return(bytes_from_program(c("shapes", paste0("--as=", option), "--", path.expand(shapes))))
+  if (is.character(shapes) && nzchar(find_program())) {
+    return(bytes_from_program(c("shapes", paste0("--as=", option), "--", path.expand(shapes))))
+  }
   need_package("sf")
+  if (is.character(shapes)) shapes <- read_without_the_program(path.expand(shapes), "name", option)
   shapes <- sf::st_as_sf(if (inherits(shapes, "sfg")) sf::st_sfc(shapes) else shapes)
   fields <- sf::st_drop_geometry(shapes)
   fields <- lapply(fields[tolower(names(fields)) %in% c("class", "width", "name")], function(column) {

@@ -3,7 +3,8 @@
 find_program <- function() {
   chosen <- Sys.getenv("PATCHCENSUS")
   # pipx installs into ~/.local/bin, which is often missing from RStudio's PATH.
-  places <- if (nzchar(chosen)) chosen else c("patchcensus", "~/.local/bin/patchcensus")
+  home <- if (.Platform$OS.type == "windows") Sys.getenv("USERPROFILE") else "~"
+  places <- if (nzchar(chosen)) chosen else c("patchcensus", file.path(home, ".local/bin/patchcensus"))
   found <- Sys.which(path.expand(places))
   c(unname(found[nzchar(found)]), "")[1]
 }
@@ -32,6 +33,9 @@ run_here <- function(map, options, polygons, files, overwrite) {
 import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, as_is = FALSE,
                        crs = NULL, cell_size = NULL, ...) {
   if (is.character(to)) to <- cluster_map(to)
+  if (!nzchar(find_program()) && is_plain_url(x, to$name, band, list(crs, cell_size), list(...))) {
+    return(import_url(x, to, overwrite, band, list(nodata = nodata, fill = fill), list(...)))
+  }
   layers <- layers_of(x, as_is)
   if (length(layers) != 1) refuse("import_map takes one layer; choose one, as in x[[1]].")
   folder <- tempfile("patchcensus-")
@@ -71,9 +75,10 @@ environment_for <- function(cluster) {
 flags_of <- function(values) {
   values <- Filter(Negate(is.null), as.list(values))
   if (inherits(values[["crs"]], "crs")) values$crs <- values$crs$wkt
-  as_text <- function(value) paste(vapply(value, format, "", scientific = FALSE, digits = 15), collapse = ",")
-  sprintf("--%s=%s", gsub("_", "-", names(values)), vapply(values, as_text, ""))
+  sprintf("--%s=%s", gsub("_", "-", names(values)), vapply(values, flag_value, ""))
 }
+
+flag_value <- function(value) paste(vapply(value, format, "", scientific = FALSE, digits = 15), collapse = ",")
 
 as_text <- function(bytes) `Encoding<-`(rawToChar(bytes), "UTF-8")
 
@@ -81,12 +86,16 @@ bytes_in <- function(file) readBin(file, "raw", file.size(file))
 
 bytes_from_program <- function(words) call_program(words, read = bytes_in)
 
+want_of_program <- function(command, system = Sys.info()[["sysname"]]) {
+  if (system %in% c("Linux", "Windows")) return("The program patchcensus was not found; install its wheel, or set PATCHCENSUS.")
+  paste0("This needs the program patchcensus, which exists only for Linux and Windows; ",
+         if (command == "import") "import the map from a URL, or on such a machine." else "use a cluster's map, with cluster_map().")
+}
+
 # Returns what `read` makes of the file with the program's output. An interrupt ends the program.
 call_program <- function(words, environment = NULL, read = function(file) as_text(bytes_in(file))) {
   program <- find_program()
-  if (!nzchar(program)) {
-    refuse("The program patchcensus was not found; install its wheel, or set PATCHCENSUS.")
-  }
+  if (!nzchar(program)) refuse(want_of_program(words[1]))
   output <- tempfile()
   on.exit(unlink(output))
   done <- processx::run(program, words, error_on_status = FALSE, stdout = output,

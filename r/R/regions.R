@@ -54,15 +54,15 @@ read_by_the_program <- function(file, field, are_points) {
 }
 
 # For a machine that only talks to a cluster.
-read_without_the_program <- function(file, field) {
+read_without_the_program <- function(file, field, what = "polygons") {
   # Or GDAL would take a name such as 12-03-01 for a date.
   restore <- set_for_gdal("OGR_GEOJSON_DATE_AS_STRING", "YES")
   on.exit(restore())
   # sf only warns of a second layer, and of a shape that GDAL cannot read.
   table <- tryCatch(read_every_feature(file), warning = conditionMessage, error = conditionMessage)
   if (!inherits(table, "sf") || is.na(sf::st_crs(table))) {
-    refuse(file, " cannot be read as polygons with a CRS", if (is.character(table)) paste0(" (", table, ")"),
-           "; install the program, or read it with sf::read_sf and pass that.")
+    refuse(file, " cannot be read as ", what, " with a CRS", if (is.character(table)) paste0(" (", table, ")"),
+           "; mend that, or read it with sf::read_sf and pass that.")
   }
   alike <- Filter(function(name) any(has_text(table[[name]])), names(table)[tolower(names(table)) == tolower(field)])
   if (!field %in% names(table)) names(table)[names(table) %in% alike[1]] <- field

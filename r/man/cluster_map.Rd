@@ -4,7 +4,7 @@
 \title{Maps on a cluster}
 \description{\code{cluster_map} names a map that a cluster holds. Every function takes it in place of
   a raster, and then needs no program on this machine. \code{import_map} gives a cluster a map, and
-  does need the program.}
+  needs the program for anything but the URL of one file.}
 \usage{
 cluster_map(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
             token = Sys.getenv("PATCHCENSUS_TOKEN"), ca_file = Sys.getenv("PATCHCENSUS_CA_FILE"))

@@ -41,6 +41,7 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/jobs/{id}/labels", get_labels},
       as_a_question(
           {"POST", "/v1/unlike-classes", ask_unlike_classes, Access::token, Body::unread}),
+      as_a_question({"POST", "/v1/class-tables", read_class_table}),
       {"POST", "/v1/maps", submit_import, Access::submission, Body::json},
       {"POST", "/v1/indexes", submit_index, Access::submission, Body::json},
       for_all_roles({"GET", "/v1/maps", list_maps}),

@@ -55,6 +55,9 @@ void submit_index(const Call& call);
 void ask_query(const Call& call);
 void ask_unlike_classes(const Call& call);
 
+// class_table_route.cpp
+void read_class_table(const Call& call);
+
 // job_routes.cpp
 void list_jobs(const Call& call);
 void get_job(const Call& call);

@@ -9,6 +9,7 @@
 #include "grid/known_legends.h"
 #include "grid/rule_text.h"
 #include "raster/legend_file.h"
+#include "raster/legend_table.h"
 
 namespace patchcensus {
 namespace {
@@ -76,8 +77,7 @@ Result<Groups> read_groups(const Json& value) {
   return groups;
 }
 
-Result<std::string> rules_in_table(std::string_view table) {
-  TRY_ASSIGN(const auto rows, read_rule_table(table));
+Result<std::string> rules_in_table(std::string_view table, const TableRules& rows) {
   std::set<std::string> rules;
   for (const auto& [from, to] : rows) {
     if (!parse_new_code(to))
@@ -91,15 +91,15 @@ Result<std::string> rules_in_table(std::string_view table) {
 }
 
 // In the order in which the table first names them.
-Result<Json> groups_in_table(std::string_view table) {
-  TRY_ASSIGN(const auto rows, read_rule_table(table));
+Json groups_in_table(const TableRules& rows) {
   Json groups = Json::object();
   for (const auto& [from, to] : rows) groups[to].push_back(from);
   return with_groups_as_a_list({{"group", groups}})["group"];
 }
 
 Result<Json> group_in(std::string_view text) {
-  if (names_a_rule_table(text) && text.find('=') == text.npos) return groups_in_table(text);
+  if (names_a_rule_table(text) && text.find('=') == text.npos)
+    return read_rule_table(text).map(groups_in_table);
   const size_t sign = text.rfind('=');
   const Json members = sign == text.npos ? Json() : Json(text.substr(sign + 1));
   return Json::array({{{"name", text.substr(0, sign)}, {"classes", members}}});
@@ -139,15 +139,59 @@ Result<Legend> read_legend_in(const Json& value) {
   return legend;
 }
 
-Result<Json> legend_named(std::string_view text) {
-  if (find_known(text) || text.find_first_of("./") == text.npos) return Json(text);
-  TRY_ASSIGN(const LegendFile file, read_legend_file(std::string(text)));
+Json json_of_file(const LegendFile& file) {
   Json legend = json_of(file.legend);
   for (const Code code : file.background) legend[std::to_string(code)]["background"] = true;
   return legend;
 }
 
+Result<Json> legend_named(std::string_view text) {
+  if (find_known(text) || text.find_first_of("./") == text.npos) return Json(text);
+  return read_legend_file(std::string(text)).map(json_of_file);
+}
+
+Json json_of_rules(const std::string& text) {
+  // Valid rules become an object, which clients expect to find in a job's request. Other
+  // text stays as it is, for the check to refuse.
+  if (!parse_reclass(text)) return Json(text);
+  Json rules = Json::object();
+  for (const auto rule : rules_in(text)) {
+    const Code to = parse_new_code(split(rule, '=').back()).value_or(no_data);
+    rules[std::string(split(rule, '=').front())] = is_class(to)    ? Json(to)
+                                                   : to == no_data ? Json()
+                                                                   : Json("background");
+  }
+  return rules;
+}
+
+// A stranger's table gets lower limits than a file, since some steps compare all pairs of rows.
+Result<TextTable> small_table_in(const std::string& name, const std::string& text) {
+  constexpr size_t most_rows = 10'000;
+  constexpr size_t most_columns = 200;
+  TRY_ASSIGN(TextTable table, table_of_legend(name, text));
+  const auto is_wide = [](const TextRow& row) { return row.cells.size() > most_columns; };
+  if (table.rows.size() <= most_rows && std::ranges::none_of(table.rows, is_wide)) return table;
+  return fail(Problem::bad_input, "has over {} rows or {} columns; leave some out", most_rows,
+              most_columns);
+}
+
 }  // namespace
+
+Result<Json> option_in_table(std::string_view option, const std::string& name,
+                             const std::string& text) {
+  Result<TextTable> table = small_table_in(name, text);
+  if (option == "legend") {
+    return about_legend(name, std::move(table).and_then(legend_in_table)).map(json_of_file);
+  }
+  if ((option != "reclass" && option != "group") || !names_a_rule_table(name)) {
+    return fail(Problem::bad_input,
+                "Give as=legend, or else as=reclass or as=group with a name such as FILE.csv or "
+                "FILE.csv:FROM:TO.");
+  }
+  TRY_ASSIGN(const TableRules rows, rules_of_table(name, std::move(table)));
+  if (option == "group") return groups_in_table(rows);
+  return rules_in_table(name, rows).map(json_of_rules);
+}
 
 OptionType reclass_rules() {
   return {"reclass",
@@ -156,19 +200,9 @@ OptionType reclass_rules() {
            {"additionalProperties", {{"type", {"integer", "null", "string"}}}}},
           [](const Json& value) { return success_of(read_reclass(value)); },
           [](std::string_view given) -> Result<Json> {
-            TRY_ASSIGN(const std::string text,
-                       names_a_rule_table(given) ? rules_in_table(given) : std::string(given));
-            // Valid rules become an object, which clients expect to find in a job's request. Other
-            // text stays as it is, for the check to refuse.
-            if (!parse_reclass(text)) return Json(text);
-            Json rules = Json::object();
-            for (const auto rule : rules_in(text)) {
-              const Code to = parse_new_code(split(rule, '=').back()).value_or(no_data);
-              rules[std::string(split(rule, '=').front())] = is_class(to)    ? Json(to)
-                                                             : to == no_data ? Json()
-                                                                             : Json("background");
-            }
-            return rules;
+            if (!names_a_rule_table(given)) return json_of_rules(std::string(given));
+            TRY_ASSIGN(const TableRules rows, read_rule_table(given));
+            return rules_in_table(given, rows).map(json_of_rules);
           }};
 }
 

@@ -29,4 +29,9 @@ struct Groups {
 [[nodiscard]] std::map<Code, Code> rules_of_legend(const Json& value);
 [[nodiscard]] Json json_of(const Legend& legend);
 
+// The value that "legend", "reclass" or "group" would get from a file of this name and text. It
+// touches neither a disk nor GDAL, so a node may call it.
+[[nodiscard]] Result<Json> option_in_table(std::string_view option, const std::string& name,
+                                           const std::string& text);
+
 }  // namespace patchcensus

@@ -13,16 +13,17 @@ namespace {
 
 constexpr size_t max_table_bytes = 32 << 20;
 
-using Rules = std::vector<std::pair<std::string, std::string>>;
-
 // Errors are the rest of a sentence that begins with the file's name.
-Result<Rules> rules_in_table(const std::string& path, std::string_view titles) {
+Result<TextTable> table_in_file(const std::string& path) {
   std::string text(max_table_bytes + 1, '\0');
   text.resize(std::ifstream(path, std::ios::binary).read(text.data(), std::ssize(text)).gcount());
   if (text.empty() || text.size() > max_table_bytes)
     return fail(Problem::bad_input, "cannot be read, is empty or has over {} MiB; check its name",
                 max_table_bytes >> 20);
-  TRY_ASSIGN(TextTable table, table_from_text(std::move(text)));
+  return table_from_text(std::move(text));
+}
+
+Result<TableRules> rules_in_columns(TextTable table, std::string_view titles) {
   if (table.rows.empty()) return fail(Problem::bad_input, "has no rows");
   std::vector<size_t> columns(table.rows.front().cells.size());
   std::iota(columns.begin(), columns.end(), 0);
@@ -40,7 +41,7 @@ Result<Rules> rules_in_table(const std::string& path, std::string_view titles) {
                 "needs the titles of two columns after its name, as in FILE.csv:FROM:TO{}",
                 has_header ? ", out of " + table.titles_of(columns) : "");
   }
-  Rules rules;
+  TableRules rules;
   for (const TextRow& row : table.rows) {
     const auto& [from, to] = rules.emplace_back(row.at(chosen[0]), row.at(chosen[1]));
     if (to != valid_text(to)) {
@@ -56,6 +57,10 @@ Result<Rules> rules_in_table(const std::string& path, std::string_view titles) {
   return rules;
 }
 
+std::string path_of_table(std::string_view text) {
+  return std::string(text.substr(0, in_lower_case(text).rfind(".csv") + 4));
+}
+
 }  // namespace
 
 bool names_a_rule_table(std::string_view text) {
@@ -63,11 +68,15 @@ bool names_a_rule_table(std::string_view text) {
   return lower.ends_with(".csv") || lower.find(".csv:") != lower.npos;
 }
 
-Result<Rules> read_rule_table(std::string_view text) {
-  const size_t end = in_lower_case(text).rfind(".csv") + 4;
-  const std::string path(text.substr(0, end));
+Result<TableRules> read_rule_table(std::string_view text) {
   TRY(load_gdal());
-  auto rules = rules_in_table(path, text.substr(std::min(end + 1, text.size())));
+  return rules_of_table(text, table_in_file(path_of_table(text)));
+}
+
+Result<TableRules> rules_of_table(std::string_view text, Result<TextTable> table) {
+  const std::string path = path_of_table(text);
+  const std::string_view titles = text.substr(std::min(path.size() + 1, text.size()));
+  auto rules = table ? rules_in_columns(std::move(*table), titles) : fail(table.error());
   if (rules) return rules;
   return fail(Problem::bad_input, "The table {} {}.", path, rules.error().message);
 }

@@ -59,18 +59,39 @@ Result<TextTable> read_sheet(const std::string& path) {
               sheets.size() > 1 ? "has several sheets" : "cannot be read as a table");
 }
 
-Result<LegendFile> read_any_form(const std::string& path, std::string text) {
-  const std::string ending = in_lower_case(std::filesystem::path(path).extension().string());
-  if (ending == ".dbf" || ending == ".xlsx" || ending == ".ods") {
-    return read_sheet(path).and_then(legend_in_table);
-  }
+std::string ending_of_legend(const std::string& name) {
+  return in_lower_case(std::filesystem::path(name).extension().string());
+}
+
+bool is_sheet_of_legend(const std::string& name) {
+  const std::string ending = ending_of_legend(name);
+  return ending == ".dbf" || ending == ".xlsx" || ending == ".ods";
+}
+
+// Or npos, if it is no XML.
+size_t start_of_style(const std::string& text) {
   const size_t start = text.find_first_not_of(" \r\n\xef\xbb\xbf");  // With the byte order mark.
-  if (start != std::string::npos && text[start] == '<') return read_style(text.substr(start));
-  const auto separator = ending == ".clr" ? std::optional(' ') : std::nullopt;
-  return table_from_text(std::move(text), separator).and_then(legend_in_table);
+  return start != text.npos && text[start] == '<' ? start : text.npos;
+}
+
+Result<LegendFile> read_any_form(const std::string& path, std::string text) {
+  if (is_sheet_of_legend(path)) return read_sheet(path).and_then(legend_in_table);
+  if (const size_t start = start_of_style(text); start != text.npos)
+    return read_style(text.substr(start));
+  return table_of_legend(path, std::move(text)).and_then(legend_in_table);
 }
 
 }  // namespace
+
+Result<TextTable> table_of_legend(const std::string& name, std::string text) {
+  if (is_sheet_of_legend(name) || start_of_style(text) != text.npos) {
+    return fail(Problem::bad_input,
+                "is a style or a workbook, which a cluster does not read; save it as CSV, or as a "
+                "colour map");
+  }
+  const auto separator = ending_of_legend(name) == ".clr" ? std::optional(' ') : std::nullopt;
+  return table_from_text(std::move(text), separator);
+}
 
 Result<LegendFile> read_legend_file(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
@@ -82,7 +103,10 @@ Result<LegendFile> read_legend_file(const std::string& path) {
                 path, max_legend_file_bytes >> 20);
   }
   TRY(load_gdal());
-  auto found = read_any_form(path, std::move(text));
+  return about_legend(path, read_any_form(path, std::move(text)));
+}
+
+Result<LegendFile> about_legend(const std::string& path, Result<LegendFile> found) {
   if (found && !found->legend.empty()) return found;
   if (!found) return fail(Problem::bad_input, "The legend {} {}.", path, found.error().message);
   return fail(Problem::bad_input,
