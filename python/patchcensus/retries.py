@@ -1,4 +1,4 @@
-"""Keeps a client from adding to an overload with its retries. src/api/retry_budget.h has the same rules."""
+"""Keeps a client from adding to an overload with its retries. src/client/retry_budget.h has the same rules."""
 
 import random
 

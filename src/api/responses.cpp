@@ -56,13 +56,4 @@ int status_of(Problem problem) {
   return 500;
 }
 
-Problem problem_of(int status) {
-  if (status == 401 || status == 403) return Problem::denied;
-  if (status == 404 || status == 410) return Problem::not_found;
-  if (status == 409) return Problem::conflict;
-  if (status == 429) return Problem::overloaded;
-  if (status >= 502 && status <= 504) return Problem::unavailable;
-  return status / 100 == 4 ? Problem::bad_input : Problem::failed;
-}
-
 }  // namespace patchcensus

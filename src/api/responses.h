@@ -15,6 +15,5 @@ namespace patchcensus {
 
 // The two directions of one table, for the server and the client.
 [[nodiscard]] int status_of(Problem problem);
-[[nodiscard]] Problem problem_of(int status);
 
 }  // namespace patchcensus

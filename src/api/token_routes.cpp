@@ -1,7 +1,7 @@
 #include "api/documents.h"
 #include "api/routes.h"
+#include "base/names.h"
 #include "base/printable.h"
-#include "control/names.h"
 
 namespace patchcensus {
 namespace {

@@ -1,8 +1,8 @@
 // patchcensus download, and its short forms patches and labels.
-#include "api/remote_table.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/output_files.h"
 #include "cli/remote.h"
+#include "client/remote_table.h"
 #include "raster/table_metadata.h"
 #include "raster/vector/layer_writer.h"
 #include "table/csv_rows.h"

@@ -3,11 +3,11 @@
 #include <filesystem>
 
 #include "analyses/import/reclassed_source.h"
+#include "base/names.h"
 #include "census/overlay_codes.h"
 #include "census/region_job.h"
 #include "census/same_place.h"
 #include "cli/raster_options.h"
-#include "control/names.h"
 #include "edits/shape_text.h"
 #include "raster/vector/place_changes.h"
 #include "raster/vector/read_shapes.h"

@@ -3,9 +3,9 @@
 
 #include <set>
 
-#include "api/client.h"
 #include "census/edit_options.h"
 #include "cli/raster_options.h"
+#include "client/client.h"
 
 namespace patchcensus {
 

@@ -24,6 +24,9 @@ class ImportFolder {
   // Unless this is called, an interrupt or the destructor removes what was written.
   void keep();
 
+  // For a folder that was only a passing copy. It stays unless a killed import has written in it.
+  static void remove_if_abandoned(const std::filesystem::path& folder);
+
  private:
   [[nodiscard]] Result<> create_folders();
   [[nodiscard]] Result<> lock_marker();

@@ -2,6 +2,7 @@
 
 #include "analyses/import/import_job.h"
 #include "analyses/import/reclassed_source.h"
+#include "base/names.h"
 #include "base/text.h"
 #include "census/legend_rules.h"
 #include "cli/given_changes.h"
@@ -9,7 +10,6 @@
 #include "cli/local_layers.h"
 #include "cli/local_tables.h"
 #include "cli/raster_to_import.h"
-#include "control/names.h"
 #include "edits/corrected_map.h"
 #include "grid/role_warnings.h"
 #include "packed/packed_map.h"

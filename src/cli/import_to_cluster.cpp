@@ -1,12 +1,12 @@
 #include "cli/import_to_cluster.h"
 
-#include "api/upload_store.h"
+#include "base/names.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "cli/uploading.h"
-#include "control/names.h"
-#include "control/surroundings.h"
+#include "client/upload_store.h"
 #include "edits/corrected_map.h"
+#include "net/random_id.h"
 #include "packed/write_map.h"
 
 namespace patchcensus {
@@ -71,7 +71,7 @@ Result<> import_by_workers(const Json& source, const MapTarget& target) {
 }
 
 MapTarget PassingMaps::new_target() {
-  return {names_.emplace_back("importing-" + real_surroundings().random_id())};
+  return {names_.emplace_back("importing-" + new_random_id())};
 }
 
 PassingMaps::~PassingMaps() {

@@ -8,7 +8,7 @@
 #include "cli/keep_freed_memory.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
-#include "control/surroundings.h"
+#include "net/random_id.h"
 #include "packed/write_map.h"
 
 namespace patchcensus {
@@ -50,12 +50,18 @@ Result<Manifest> write_into(const CellSource& source, const std::string& folder,
 
 Result<std::shared_ptr<const CellSource>> copy_beside(const std::string& folder,
                                                       const CellSource& source, int threads) {
-  const auto path = (std::filesystem::path(folder) / "..").lexically_normal() /
-                    (".importing-" + real_surroundings().random_id());
+  const auto path =
+      (std::filesystem::path(folder) / "..").lexically_normal() / (".importing-" + new_random_id());
+  std::error_code error;
+  for (std::filesystem::directory_iterator at(path.parent_path() / ".", error), end;
+       !error && at != end; at.increment(error)) {
+    if (at->path().filename().string().starts_with(".importing-"))
+      ImportFolder::remove_if_abandoned(*at);
+  }
   const auto copy =
       std::make_shared<std::pair<ImportFolder, std::unique_ptr<PackedMap>>>(path, nullptr);
   TRY(copy->first.claim());
-  TRY_ASSIGN(std::shared_ptr<Store> store, open_store({.location = path}));
+  TRY_ASSIGN(std::shared_ptr<Store> store, open_store({.location = path.generic_string()}));
   ProgressBar bar("Reading", source.info().rect().cell_count());
   TRY(write_packed_map(source, {.store = *store}, threads, bar.sink()));
   TRY_ASSIGN(copy->second, open_imported_map(store, ""));

@@ -78,9 +78,7 @@ bool lacks_memory(const std::exception_ptr& thrown) {
 }
 
 [[noreturn]] void end_for_lack_of_memory() {
-  constexpr std::string_view sentence =
-      "patchcensus: There is not enough memory for this; allow more, or use fewer --threads.\n";
-  write_to_stderr(nullptr, sentence.data(), sentence.size());
+  write_to_stderr(nullptr, lack_of_memory.data(), lack_of_memory.size());
   _exit(1);
 }
 
@@ -102,7 +100,7 @@ void clean_up_and_terminate() {
 
 }  // namespace
 
-void set_up_process() {
+void set_up_process(char** /*argv*/) {
   note_inherited_descriptors();
   fill_closed_descriptors();
   make_stderr_unfailing();

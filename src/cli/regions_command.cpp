@@ -1,8 +1,8 @@
 // patchcensus regions, regions add and regions delete.
-#include "api/upload_store.h"
 #include "cli/given_changes.h"
 #include "cli/remote.h"
 #include "cli/uploading.h"
+#include "client/upload_store.h"
 #include "edits/shape_text.h"
 #include "net/url.h"
 #include "raster/vector/check_polygons.h"

@@ -3,9 +3,9 @@
 
 #include <memory>
 
-#include "api/client.h"
 #include "cli/command.h"
 #include "cli/table.h"
+#include "client/client.h"
 #include "grid/map_info.h"
 
 namespace patchcensus {

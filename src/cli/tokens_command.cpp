@@ -2,7 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/remote.h"
-#include "control/surroundings.h"
+#include "net/random_id.h"
 #include "net/url.h"
 
 namespace patchcensus {
@@ -54,7 +54,7 @@ Result<> revoke_token(ApiClient& client, const std::string& id) {
 Result<Json> create_just_one(ApiClient& client, const std::string& body) {
   constexpr int most_tokens = 5;
   for (int made = 0; made < most_tokens; ++made) {
-    auto token = client.create("/v1/tokens", body, real_surroundings().random_id());
+    auto token = client.create("/v1/tokens", body, new_random_id());
     if (token || token.error().problem != Problem::conflict) return token;
     const Json list = client.ask({.path = "/v1/tokens"}).value_or(Json::object());
     std::string unseen;

@@ -1,7 +1,7 @@
 // An upload counts against its user's room until it expires, so one that fails is given up.
 #pragma once
 
-#include "api/client.h"
+#include "client/client.h"
 
 namespace patchcensus {
 

@@ -1,11 +1,9 @@
 #include "control/surroundings.h"
 
-#include <openssl/rand.h>
-
 #include <chrono>
 
 #include "analyses/index_builders.h"
-#include "base/check.h"
+#include "net/random_id.h"
 
 namespace patchcensus {
 namespace {
@@ -13,13 +11,6 @@ namespace {
 int64_t system_time_ms() {
   const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::milliseconds>(since_1970).count();
-}
-
-uint64_t secure_random() {
-  uint64_t value = 0;
-  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1,
-        "the system has no random numbers to give");
-  return value;
 }
 
 }  // namespace

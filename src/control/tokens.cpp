@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/names.h"
 #include "base/timestamp.h"
 #include "control/name_change.h"
-#include "control/names.h"
 #include "control/spare_clock.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"

@@ -1,6 +1,7 @@
 #include "control/admission/resolve.h"
 
 #include "analyses/layer_orders.h"
+#include "base/names.h"
 #include "census/edit_options.h"
 #include "census/measured_map.h"
 #include "census/region_job.h"
@@ -8,7 +9,6 @@
 #include "census/table_filters.h"
 #include "control/admission/saved_legends.h"
 #include "control/maps.h"
-#include "control/names.h"
 
 namespace patchcensus {
 namespace {

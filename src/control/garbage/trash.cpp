@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "base/names.h"
 #include "control/freed_names.h"
 #include "control/garbage/hold.h"
 #include "control/garbage/tombstones.h"
 #include "control/indexes/listing.h"
 #include "control/maps.h"
-#include "control/names.h"
 #include "control/proof/confirming.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"

@@ -5,6 +5,7 @@
 
 #include "base/first_error.h"
 #include "base/in_parallel.h"
+#include "base/system.h"
 #include "base/text.h"
 #include "raster/files/locations.h"
 #include "raster/files/side_files.h"
@@ -47,7 +48,7 @@ Result<std::shared_ptr<Snapshot>> Snapshot::of(std::string source, RasterOptions
 }
 
 Snapshot::Snapshot(std::string source, RasterOptions options)
-    : source_(std::move(source)),
+    : source_(with_forward_slashes(std::move(source))),
       options_(std::move(options)),
       name_(file_name_of(source_, options_)),
       folder_(name_.substr(0, name_.rfind('/') + 1)),

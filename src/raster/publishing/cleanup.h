@@ -21,6 +21,10 @@ class Cleanup {
   std::function<void()> action_;
 };
 
+// Replaces the last six letters of `pattern`, and makes a folder of that name. Sets errno if it
+// cannot. Where a program is cancelled without warning, this first removes what such runs left.
+[[nodiscard]] bool create_scratch_folder(std::string& pattern);
+
 // For the action of a Cleanup. After an interrupt, other threads add, rename and remove files until
 // the folder itself is gone, and std::filesystem::remove_all would give up at the first of those.
 void remove_scratch_folder(const std::filesystem::path& folder);

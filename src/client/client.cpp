@@ -1,13 +1,12 @@
-#include "api/client.h"
+#include "client/client.h"
 
 #include <zlib.h>
 #include <algorithm>
 #include <thread>
 
-#include "api/responses.h"
 #include "base/text.h"
-#include "control/surroundings.h"
 #include "net/address_book.h"
+#include "net/random_id.h"
 #include "net/url.h"
 
 namespace patchcensus {
@@ -22,12 +21,21 @@ constexpr milliseconds first_patience_without_budget = 2400ms;
 constexpr milliseconds most_patience = 10s;
 constexpr milliseconds time_for_a_slow_store = 30s;
 
+Problem problem_of_status(int status) {
+  if (status == 401 || status == 403) return Problem::denied;
+  if (status == 404 || status == 410) return Problem::not_found;
+  if (status == 409) return Problem::conflict;
+  if (status == 429) return Problem::overloaded;
+  if (status >= 502 && status <= 504) return Problem::unavailable;
+  return status / 100 == 4 ? Problem::bad_input : Problem::failed;
+}
+
 Error error_in(const HttpResponse& response) {
   const Json problem = Json::parse(response.body, nullptr, false);
   if (problem.contains("detail") && problem["detail"].is_string()) {
-    return {problem_of(response.status), problem["detail"]};
+    return {problem_of_status(response.status), problem["detail"]};
   }
-  return {problem_of(response.status),
+  return {problem_of_status(response.status),
           fmt::format("The server answered {}; check that PATCHCENSUS_SERVER names control nodes.",
                       response.status)};
 }
@@ -167,8 +175,7 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     }
     return std::nullopt;
   };
-  const std::string call_id =
-      question.idempotency_key.empty() ? "" : real_surroundings().random_id();
+  const std::string call_id = question.idempotency_key.empty() ? "" : new_random_id();
   for (size_t tries = 1;; ++tries, server = (server + 1) % servers) {
     HttpRequest request = request_for(question, server);
     if (!call_id.empty())

@@ -4,7 +4,7 @@
 // a user's file, and no file can make it open another.
 #pragma once
 
-#include "api/client.h"
+#include "client/client.h"
 #include "store/store.h"
 
 namespace patchcensus {

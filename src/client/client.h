@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "api/retry_budget.h"
 #include "base/json.h"
+#include "client/retry_budget.h"
 #include "net/http_client.h"
 
 namespace patchcensus {

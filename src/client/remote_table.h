@@ -1,7 +1,7 @@
 // Downloads a job's table by ranges, from all control nodes at once.
 #pragma once
 
-#include "api/client.h"
+#include "client/client.h"
 #include "table/footer.h"
 
 namespace patchcensus {

@@ -1,4 +1,4 @@
-#include "control/names.h"
+#include "base/names.h"
 
 #include <fmt/format.h>
 

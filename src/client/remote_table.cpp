@@ -1,4 +1,4 @@
-#include "api/remote_table.h"
+#include "client/remote_table.h"
 
 #include <condition_variable>
 #include <span>

@@ -1,4 +1,4 @@
-#include "api/upload_store.h"
+#include "client/upload_store.h"
 
 #include "net/url.h"
 
