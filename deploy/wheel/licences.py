@@ -9,23 +9,29 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 WEB = HERE.parents[1] / "web"
+ZIG = HERE.parents[1] / "build-windows/root/wheels/ziglang"
 DOCS = Path("/usr/share/doc")
 
 
 def gather_licences(libraries, folder, cache):
-    lines = (HERE / "bundled.txt").read_text().splitlines()
-    rows = [line.split() for line in lines if line and not line.startswith("#")]
-    if unlisted := set(libraries) - {name for name, _, _ in rows}:
-        raise SystemExit(f"Check the licence of {', '.join(unlisted)}, and add it to bundled.txt.")
-    rows = [row for row in rows if row[0] in libraries or not row[0].startswith("lib")]
-    for name, package, _ in rows:
-        shutil.copy(DOCS / package / "copyright", folder / f"{name}.txt")
-    table = "".join(f"{name:16}{licence}\n" for name, _, licence in rows)
-    (folder / "NOTICE.txt").write_text((HERE / "NOTICE.txt").read_text() + table)
-    shutil.copy(HERE.parents[1] / "LICENSE", folder)
-    shutil.copytree("/usr/share/common-licenses", folder / "common-licenses")
+    gather_listed_licences(libraries, folder, "bundled.txt", "NOTICE.txt")
     shutil.copytree(_go_licences(cache / "go"), folder / "go")
     _copy_npm_licences(folder / "npm")
+
+
+def gather_listed_licences(libraries: list[str], folder: Path, list_name: str, notice_name: str) -> None:
+    lines = (HERE / list_name).read_text().splitlines()
+    rows = [line.split() for line in lines if line and not line.startswith("#")]
+    if unlisted := set(libraries) - {name for name, _, _ in rows}:
+        raise SystemExit(f"Check the licence of {', '.join(unlisted)}, and add it to {list_name}.")
+    rows = [row for row in rows if row[0] in libraries or not row[0].startswith("lib")]
+    for name, package, _ in rows:
+        if package != "-":
+            shutil.copy(ZIG / package if "/" in package else DOCS / package / "copyright", folder / f"{name}.txt")
+    table = "".join(f"{name:18}{licence}\n" for name, _, licence in rows)
+    (folder / "NOTICE.txt").write_text((HERE / notice_name).read_text() + table)
+    shutil.copy(HERE.parents[1] / "LICENSE", folder)
+    shutil.copytree("/usr/share/common-licenses", folder / "common-licenses")
 
 
 def _go_licences(folder):

@@ -1,0 +1,48 @@
+# Windows, and clients without the program
+
+FRAGSTATS runs only on Windows, and so do many of its users. We ran only on Linux, and told a Mac's user to install a program that does not exist.
+
+## The seam
+
+| Option | Outcome |
+|---|---|
+| A header of ours in place of every system header, and a condition wherever Windows differs | A prototype did so. It changed 290 lines in 83 files, and left about 25 conditions in them. Each new `#include <unistd.h>` would have broken the build. |
+| **The layers keep speaking POSIX, and `src/windows` supplies it** | Chosen. The build includes `posix.h` first in every file, and writes the missing headers. No other folder has a condition, and Linux makes the same calls as before. |
+| An interface for files, with two implementations | Not built. It would have rewritten the publishing code, on which safety rests, for no gain on Linux. |
+
+What POSIX has no call for is in `base/system.h`: eight small things. Three files are replaced whole: the cleanup, the process's set-up and that header's source.
+`cmake/windows_dependencies.cmake` lists what is left out, and `without_nodes.cpp` answers for the few node functions that other layers name.
+
+What still costs an edit in shared code is `std::filesystem::path`, which is wide on Windows and does not turn into a `std::string` by itself. That was about 40 lines.
+
+## The compiler and the libraries
+
+- **PyPI's ziglang** has Clang, libc++ and the headers of Windows in one wheel. Debian's MinGW was not tried: its GCC emulates thread-local variables, which the allocator reads, and misaligns AVX vectors on the stack.
+- The prototype took Boost, fmt and the JSON library from conda-forge. **Debian's own headers do,** with two definitions, so both builds have the same versions, and `./dev windows` needs no conda.
+- GDAL, curl, OpenSSL, zlib and zstd are the libraries in rasterio's wheel, linked by import libraries that we write. Only TBB, Highway and xxHash are compiled: 29 s on six jobs, with the downloads.
+- The wheel is 30 MB. The program lies beside its libraries in a package of its own, and the command is a launcher in Python. A real program in `Scripts` would not find them, least of all after pipx has copied it.
+  The launcher puts itself into a job object, so that ending it ends the program.
+
+## Where safety rests
+
+| Matter | What was done |
+|---|---|
+| Cancelling | Python, R and QGIS end a process with no warning. Each hidden folder has a file that its owner holds open, and the next run removes folders whose file nobody holds. A folder without that file may be a Linux run's on a shared drive, and stays. So does one with files under `old`. |
+| The same for an import's passing copies | The next such import removes them, on Linux too. |
+| A folder left by each `--labels` | GDAL's files were opened by `fopen`, which forbids removing them. They are now opened like ours, and what still resists is removed at exit. |
+| Case | Outputs are compared as Windows folds them, beyond ASCII. |
+| Backslashes | About 20 places cut a name at its last `/`, so a mosaic's tiles would have been looked for in the current folder. A word that begins with an existing folder gets forward slashes, on the command line and as a source. |
+| A crash, lack of memory | They run the cleanup, and end with the documented status. **Not tested.** |
+| Starting again after a disk's error in HDF5 | Left out. The command fails with that error. |
+
+## Clients without the program
+
+Legends have 300 lines of rules for finding their columns. Writing those again in Python and R, or a strict part of them, would let three readers disagree.
+So the cluster reads the file, with the program's own parser, which needs no GDAL for text. Styles and workbooks do need it, and are refused there.
+Shapes go through the readers that regions already had.
+
+Python and QGIS opened a terminal only to make the program show progress. Now they set `PATCHCENSUS_PROGRESS`, and read a pipe.
+
+## What was checked, and what is left
+
+`./dev wine` runs 32 checks under Wine 8. Thirteen commands give Linux's numbers and files, with the same GDAL. Windows's Python follows the tutorial, and uses a cluster on Linux over TLS.
