@@ -26,7 +26,7 @@ add_compile_options(-include ${PROJECT_SOURCE_DIR}/src/windows/posix.h)
 # What only nodes use, and what src/windows replaces.
 set(omitted_layers sandbox ledger engine cluster control api node)
 set(omitted_files
-    base/system net/asio_loop net/crowded_cores net/resting net/time_account net/user_pool
+    base/system net/asio_loop net/crowded_cores net/http_pool net/resting net/time_account net/user_pool
     store/cluster_store store/s3/key_cache store/s3/key_search store/s3/profile
     raster/files/shared_file raster/publishing/cleanup
     cli/cluster_command cli/control_command cli/node_commands cli/open_command cli/process_setup cli/start_again

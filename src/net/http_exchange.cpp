@@ -171,6 +171,8 @@ void set_credentials(CURL* handle, const HttpRequest& request) {
   if (!tls.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, tls.ca_file.c_str());
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Trust that authority and no other.
+    // Only Windows asks for its list of revoked certificates, which a cluster's own does not keep.
+    curl_easy_setopt(handle, CURLOPT_SSL_OPTIONS, long{CURLSSLOPT_REVOKE_BEST_EFFORT});
   } else if (const char* file = system_ca_file()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, file);
     // With a folder too, libcurl parses the whole file for each connection, which takes 50 ms. The

@@ -1,5 +1,6 @@
 // What only a node calls, and the other layers nevertheless name.
 #include "cli/node_commands.h"
+#include "net/http_pool.h"
 #include "net/time_account.h"
 #include "raster/files/shared_file.h"
 #include "sandbox/inside.h"
@@ -75,6 +76,24 @@ Result<FoundKeys> KeyCache::keys() {
 }
 Result<FoundKeys> KeyCache::fresh_keys() {
   return no_node();
+}
+
+// Only a node's bucket is read through a pool, so each request fails at once.
+class HttpPool::Line {};
+HttpPool::HttpPool() = default;
+HttpPool::~HttpPool() = default;
+HttpPool::Group::Group(HttpPool& pool) : pool_(pool) {}
+HttpPool::Group::~Group() = default;
+void HttpPool::Group::begin(const std::shared_ptr<Transfer>& transfer) {
+  transfer->outcome = no_node();
+  open_.insert(transfer);
+}
+void HttpPool::Group::call_off(const std::shared_ptr<Transfer>& transfer) {
+  open_.erase(transfer);
+}
+HttpPool::Transfers HttpPool::Group::wait_until(Clock::time_point) {
+  const auto ended = std::exchange(open_, {});
+  return {ended.begin(), ended.end()};
 }
 
 // Nobody pays for processor time here.
