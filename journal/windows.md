@@ -46,3 +46,18 @@ Python and QGIS opened a terminal only to make the program show progress. Now th
 ## What was checked, and what is left
 
 `./dev wine` runs 32 checks under Wine 8. Thirteen commands give Linux's numbers and files, with the same GDAL. Windows's Python follows the tutorial, and uses a cluster on Linux over TLS.
+
+Of 119 cases in six files of `tests/cli` (publishing, import, labels, tile sets, web sources, racing readers), run once under Wine, 111 passed. The time ran out before another 19.
+Four failed for `/dev/stdout` and its likes, two for dangling links of Linux's, which Wine hides, one for SIGTERM, and one as it names `out.PRJ` in small letters.
+For such a run, let `PATCHCENSUS` name a script that calls `wine` on the program, take the settings from `tests/windows/conftest.py`, and keep an idle `wine cmd` running.
+
+Two wrong guesses about a run that lasts long enough to be cancelled: an empty VRT of 900,000 cells a side is counted in 0.3 s, and outputs are published before the result is printed, so an unread pipe holds nothing back.
+
+Left to do:
+
+- **CI runs none of this,** so any change can break the build for Windows unnoticed. A stage needs: those hundred cases as a list in `./dev wine`; Windows's Python and C library from somewhere other than micromamba,
+  or that among what `./dev` installs; and three passes from a clean folder. On a busy machine the first build took 15 minutes, the Wine prefix 5 and the checks 3, so it does not yet fit into five minutes.
+- The wheel relies on the machine's `vcruntime140.dll`, as rasterio's does. Wine has its own, so a machine without it was not tried.
+- Real Windows asks whether a certificate was revoked, which a cluster's own authority cannot say. `CURLSSLOPT_REVOKE_BEST_EFFORT` should cover that, but Wine passes either way.
+- No check covers a crash, lack of memory, a full disk, an output that another program holds, the launcher's job object, or R and QGIS on Windows.
+- Paths in a VRT or a list of tiles that have backslashes are left to GDAL, and were not tried.
