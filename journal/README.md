@@ -193,6 +193,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The patch under a click](page-patch.md) | Traced in the browser, and measured by a census. |
 | [Finding keys](finding-keys.md) | Roles in place of stored keys, and what else a cloud's buckets demand. |
 | [ARM and conda](other-platforms.md) | What another processor and current libraries broke. |
+| [Windows](windows.md) | One seam to the system, a wheel that Wine has run, and clients without the program. |
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |
 | [Debian 13, R, QGIS and Slurm](other-systems.md) | Four bugs that only a second system showed, and clients that interpret nothing. |
 | [Several maps in Python and R](layers-in-clients.md) | What a client adds to a query, and when maps share a command. |
