@@ -106,6 +106,15 @@ Rewriting the scripts of the rules found more than the faults did:
 
 One rule is weaker. A leaf that had spilled could also be taken by its own pool, which might finish first. Now its pool gets it only as the backup of a straggler.
 
+## What is left
+
+The shipped code has not been timed: the figures above are those of its prototype. Nor has it met `bench/stress.py`, or a rest of 20 minutes on real servers.
+
+- **Admission** still measures one pace for the whole cluster, and not each worker's line. The dispatcher's `Peer` knows those lines.
+- **A stored set is placed again for each job.** `Placer` could keep it under the set's upload, the grid and the options that place it.
+  A task could name a large attachment by its checksum, so that a worker asks for the body only if its memory lacks it.
+- **The cost of rest** is unchanged: each presence goes on three lanes, to three control nodes.
+
 Two ideas were not tried. NATS can tell a sender at once that nobody has an address, which would end the wait for a killed worker's first heartbeat. And once nothing is loaded ahead, pools and seats could give way to one rendezvous hash.
 
 ## A job that shows no progress after its driver restarts

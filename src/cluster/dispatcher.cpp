@@ -82,7 +82,8 @@ void deal(Candidates& candidates, uint64_t number) {
   if (homes.empty()) return;
   // In the order of their names, which is the same for all the shards of a pool.
   std::ranges::sort(homes);
-  std::ranges::rotate(homes, homes.begin() + static_cast<ptrdiff_t>(number % homes.size()));
+  std::rotate(homes.begin(), homes.begin() + static_cast<ptrdiff_t>(number % homes.size()),
+              homes.end());
 }
 
 Dispatcher::Credit::Credit(Dispatcher& dispatcher, const LiveWorker& to, const Order& order,
