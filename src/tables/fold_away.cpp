@@ -17,6 +17,11 @@ namespace {
 constexpr int64_t most_growth = 16;
 constexpr size_t most_links_of_folded = 200;  // Each two of them may give a new link.
 
+// In noise, terms multiply on their way to later hubs. Once they take this much more than at first,
+// all further hubs stay. Their bytes are counted after so many new terms and links.
+constexpr uint64_t most_bytes_gained = 48 << 20;
+constexpr uint64_t records_between_counts = 1 << 18;
+
 // Adds up the terms that have the same mask.
 class TermAdder {
  public:
@@ -74,12 +79,18 @@ class Turns {
   }
 
   void take_all() {
+    const uint64_t most_bytes = memory_bytes() + most_bytes_gained;
+    bool has_room = true;
     for (uint32_t hub = 0; hub < hubs_.size(); ++hub) {
       if (hub % 256 == 0) show_life();
       done_ = hub + 1;
       pass_links_on(hub);
       pass_gains_on(hub);
-      hubs_[hub].stays = hubs_[hub].stays || !try_to_fold(hub);
+      if (has_room && new_records_ > records_between_counts) {
+        has_room = memory_bytes() <= most_bytes;
+        new_records_ = 0;
+      }
+      hubs_[hub].stays = hubs_[hub].stays || !has_room || !try_to_fold(hub);
       if (!hubs_[hub].stays) continue;
       for (const Arc& arc : arcs_) add_link(arc.in, hub, arc.to);
     }
@@ -109,6 +120,9 @@ class Turns {
     uint32_t index;
   };
 
+  [[nodiscard]] uint64_t memory_bytes() const {
+    return network_.memory_bytes() + filed_.size() * sizeof(Filed);
+  }
   Gains& gains_of(uint32_t hub) { return network_.gains[hubs_[hub].number]; }
   Patch& patch_of(uint32_t hub) { return network_.hubs.open[hubs_[hub].number]; }
 
@@ -218,6 +232,7 @@ class Turns {
       }
     }
     if (growth > most_growth || !share_terms(hub, most_growth - growth)) return false;
+    new_records_ += new_terms_.size() + new_links_.size() + gains.firsts.size() * arcs_.size();
     for (const auto& [to, term] : new_terms_) add_term(to, term);
     for (const HubLink& link : new_links_) add_link(link.in, link.a, link.b);
     if (closed_) list_fates(hub);
@@ -321,6 +336,7 @@ class Turns {
   std::vector<Filed> filed_;  // A list for each hub, and one of free places.
   uint32_t free_ = none;
   TermAdder adder_;
+  uint64_t new_records_ = 0;
 
   // Of the hub whose turn it is.
   std::vector<Arc> waiting_;

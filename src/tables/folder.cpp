@@ -18,6 +18,12 @@ namespace {
 constexpr uint64_t most_bytes_for_a_run = 8 << 10;
 constexpr uint64_t most_bytes_inside = 24 << 20;
 
+// Noise in five classes has a patch for every two cells, and took 20 times as long as a solid city.
+bool is_noise(const fold::Graph& graph) {
+  return graph.codes.size() > 3 &&
+         graph.size() > std::max<uint64_t>(1 << 15, graph.pack.cell_count() / 3);
+}
+
 // Reads a fold's records in the numbers of the groups and the places of the map.
 struct FoldReading {
   const fold::Graph& graph;
@@ -185,7 +191,7 @@ Result<Folder::Piece> Folder::of_cells(const Cells& cells) {
   }
   regroup(copy = cells, into_groups_);
   if (grouping_.merges()) {
-    piece.network = fold_cells(copy);
+    TRY_ASSIGN(piece.network, fold_cells(copy));
   } else {
     piece.network.hubs = labeler.find_patches(copy, rect, frame_, findings_);
     for (const Patch& patch : piece.network.hubs.open)
@@ -195,9 +201,10 @@ Result<Folder::Piece> Folder::of_cells(const Cells& cells) {
   return within_limit(std::move(piece));
 }
 
-Network Folder::fold_cells(Cells groups) {
+Result<Network> Folder::fold_cells(Cells groups) {
   const fold::Graph graph =
       fold::graph_of(std::move(groups), frame_.ground, /*takes_noise=*/true).value();
+  if (is_noise(graph)) return too_tangled();
   fold::Pockets pockets = fold::choose_pockets(graph);
   fold::Thinner thinner(pockets.hubs, graph.on_ground);
   fold::ClosedPatches closed(graph.on_ground);

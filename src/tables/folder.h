@@ -24,7 +24,7 @@ class Folder {
   Folder(const Grouping& grouping, std::span<const Code> classes, const Frame& frame,
          const SizeMetrics& metrics, uint64_t seed);
 
-  // Requires: the cells are few enough to be folded at once, which a million are.
+  // Requires: the cells are few enough to be folded at once even if they are noise.
   [[nodiscard]] Result<Piece> of_cells(const Cells& cells);
   [[nodiscard]] Piece of_uniform(Code code, const Rect& rect);
   [[nodiscard]] Piece of_folded(Folded part);
@@ -46,7 +46,7 @@ class Folder {
     Totals of_folded;
   };
 
-  Network fold_cells(Cells groups);
+  Result<Network> fold_cells(Cells groups);
   void close_all(Network& network);
   void settle(Network& network);
   Result<Piece> within_limit(Piece piece) const;

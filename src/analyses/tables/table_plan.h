@@ -14,7 +14,7 @@ namespace patchcensus::tables {
 // Only tests change these, to get deep trees on small maps.
 struct BuildSettings {
   int64_t square_side = least_square_side;
-  int64_t tile_side = 1024;  // So many cells are folded at once.
+  int64_t tile_side = 512;  // Folded at once. Larger ones are no quicker, and noise fills memory.
   bool takes_any_size = false;
   int64_t pack_side = patchcensus::pack_side;
 };

@@ -243,6 +243,21 @@ TEST(StoredTables, GiveNothingForACodeWhoseDigestTheyLack) {
   EXPECT_EQ(indexed.look_up(job), indexed.plainly(job));
 }
 
+TEST(StoredTables, OfNoiseInElevenClassesAreGivenUpWithinATasksMemory) {
+  for (const size_t speck : {1, 3}) {
+    std::vector<Code> codes;
+    for (size_t i = 0; i < size_t{1024} * 1024; ++i)
+      codes.push_back(
+          static_cast<Code>(digest_round(i / 1024 / speck * 1024 + i % 1024 / speck) % 11));
+    IndexedLand indexed(DrawnMap({1024, 1024}, codes));
+    MemoryMeter meter{.limit_bytes = 384 << 20};
+    const MeteredMemory metered(meter);
+    indexed.build({.takes_any_size = true});
+    EXPECT_FALSE(indexed.look_up({}));
+    EXPECT_THAT(bad_derived_of_thread, IsEmpty());
+  }
+}
+
 TEST(StoredTables, AreOnlyAHeadForASmallMap) {
   IndexedLand indexed(speckled(4, 1));
   indexed.build({});
