@@ -224,7 +224,7 @@ std::vector<const Pools::NamedMember*> Pools::members_near(const PoolShare& shar
       near.insert(near.end(), some->second.begin(), some->second.end());
   }
   std::ranges::sort(near);
-  near.erase(std::ranges::unique(near).begin(), near.end());
+  near.erase(std::unique(near.begin(), near.end()), near.end());
   std::ranges::sort(near, {}, &NamedMember::first);
   return near;
 }
