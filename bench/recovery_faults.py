@@ -71,7 +71,7 @@ class Site(contextlib.ExitStack):
         return server
 
     def leader(self):
-        """Of etcd. Every control node holds the JetStream streams of one lane."""
+        """Of etcd. Every control node also runs one lane."""
         return self.cluster.ledger_leader()[0]
 
     def follower(self):
