@@ -7,6 +7,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/workloads.h"
+#include "grid/fill_tiles.h"
 #include "store/memory_store.h"
 
 namespace patchcensus {
