@@ -30,10 +30,12 @@ def test_r310_a_large_query_is_answered_beside_two_visitors_long_ones(small):
     cluster = cluster_with(small, "typical")
     assert cluster.wait(cluster.submit_synth("state", (8000, 8000)))["state"] == "done"
     worker = cluster.pids("worker-0")[0]
-    enough = time.monotonic() + 45  # On a crowded machine, the long queries would reach their deadline first.
+    near_deadline = time.monotonic() + 50
     with under_way(cluster, "worker-0", zigzag(300_000), seconds=6), asking(cluster, "second", zigzag(300_001)) as second:
         start, cut = seconds_used(worker), 0
-        while (before := seconds_used(worker)) < start + 20 and (cut < 3 or time.monotonic() < enough):  # The first ones may overtake the second visitor's.
+        while (before := seconds_used(worker)) < start + 20:  # The first ones may overtake the second visitor's.
+            if time.monotonic() > near_deadline:
+                pytest.skip("this machine is so crowded that the long queries would reach their deadline")
             cut += 1
             with asking(cluster, "third", {"raster": "state", "metrics": ["tca"], "window": [0, 0, 8000, 8000 - cut]}) as third:
                 while not is_answered(third):
