@@ -133,6 +133,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   if (has_restored_ledger(config)) return run_restored_node(config, node, state, is_rehearsal);
   TRY(check_no_twin_runs(config, node));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
+  store->cache_ranges_in({.memory = &process_memo()});
   const std::jthread store_watch = watch_store(store, config);
 
   AsioLoop loop(Control::offload_threads + Prover::offload_threads + driver_threads);

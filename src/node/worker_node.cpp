@@ -42,8 +42,9 @@ WorkerCache cache_of(const Config& config) {
   if (config.settings.cache_bytes == 0) return {.memory = &process_memo()};
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
-  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared,
-          &process_memo(), std::make_shared<Chores>()};
+  const auto files = std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area);
+  if (!is_shared) files->keep_ranges_too();
+  return {files, is_shared, &process_memo(), std::make_shared<Chores>()};
 }
 
 // A job whose every read hangs costs each core a thread every 15 s, so this takes minutes.
@@ -141,6 +142,7 @@ Result<> run_worker_node(const Config& config) {
   allow_last_words(400ms);
   Workloads workloads(store, cache_of(config), s3_sources_of(config),
                       config.settings.memory.task_bytes);
+  store->cache_ranges_in(workloads.cache().ranges());
 
   const uint32_t cores = cores_of(config);
   limit_memory(config, cores);

@@ -12,13 +12,14 @@
 #include "index/map_index.h"
 #include "packed/manifest.h"
 #include "store/disk_cache.h"
-#include "store/store.h"
+#include "store/read_through.h"
 
 namespace patchcensus {
 
 class Chores;
 class Memo;
 class Pack;
+struct BlockPlace;
 
 // When a census finds that a pack has no index.
 enum class MissingIndex {
@@ -31,6 +32,8 @@ struct WorkerCache {
   bool is_shared = false;            // By all the workers, as in a cluster on one machine.
   Memo* memory = nullptr;            // For blocks (read_cells.cpp). May be null.
   std::shared_ptr<Chores> chores;    // May be null.
+
+  [[nodiscard]] RangeCache ranges() const { return {memory, files.get()}; }
 };
 
 // What a cache may hold of a pack. The border is the first part of the cells (pack.h).
@@ -142,6 +145,11 @@ class PackedMap final : public CellSource,
 
   [[nodiscard]] Result<> build_file(size_t pack, PackFile file) const;
   [[nodiscard]] Result<> fetch(size_t pack, PackFile file) const;
+
+  [[nodiscard]] RangeCache range_cache() const { return {memory_, cache_.get()}; }
+
+  // Its checked bytes, if the cache of ranges has them.
+  [[nodiscard]] std::optional<std::string> cached_block(size_t pack, const BlockPlace& place) const;
 
   // The first says whether a file on this machine has the bytes now.
   bool put_in_cache(size_t pack, bool with_interior, const Pack& checked) const;

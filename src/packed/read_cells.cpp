@@ -5,7 +5,7 @@
 //     3. the blocks that this thread's task has fetched ahead (task_blocks.h)
 //     4. the packs that this thread has just read
 //     5. that block alone from a file on this machine, if the memory has the pack's table
-//     6. the process's memory again, which holds the blocks that any query has fetched ahead
+//     6. likewise from the cache of ranges (store/read_through.h), with what any query has fetched
 //     7. the whole pack, from such a file or else from the store
 //
 // A stored pack has no checksum for each block. Its *table* has. That is made whenever the whole
@@ -211,11 +211,12 @@ void PackedMap::PackReader::add_by_table(std::span<const Rect>& blocks, BlockDec
 }
 
 void PackedMap::PackReader::add_fetched(std::span<const Rect>& blocks, BlockDecoder& into) {
-  for (; !blocks.empty(); blocks = blocks.subspan(1)) {
+  const auto table = memory_->find<PackTable>(id_.part(/*with_interior=*/true).key());
+  for (; table && !blocks.empty(); blocks = blocks.subspan(1)) {
     if (add_if_in_memory(blocks.front(), into)) continue;
-    const auto fetched = memory_->find<FetchedBlock>(id_of(blocks.front()).key());
+    const auto fetched = map_.cached_block(id_.pack, (*table)[id_of(blocks.front()).block]);
     if (!fetched) return;
-    add(blocks.front(), fetched->bytes, into);
+    add(blocks.front(), *fetched, into);
   }
 }
 
@@ -285,6 +286,13 @@ Result<> PackedMap::PackReader::read_whole(Pack& into, bool may_share) const {
   if (!is_read) TRY(fetch(into));
   map_.remember_table(id_.pack, with_interior_, into);
   return {};
+}
+
+std::optional<std::string> PackedMap::cached_block(size_t pack, const BlockPlace& place) const {
+  auto bytes = range_cache().find({key_of(pack), place.offset, place.size_bytes});
+  if (!bytes || checksum(*bytes) != place.checksum) return std::nullopt;
+  bytes_read_by_thread().from_cache += bytes->size();
+  return bytes;
 }
 
 bool PackedMap::put_in_cache(size_t pack, bool with_interior, const Pack& checked) const {

@@ -11,9 +11,6 @@
 namespace patchcensus {
 namespace {
 
-// Reading this much in vain is quicker than another request.
-constexpr uint32_t widest_gap_bytes = 96 << 10;
-
 // A whole pack costs about as much as a few reads of its blocks.
 constexpr uint32_t misses_before_a_pack_is_fetched = 2;
 
@@ -23,8 +20,6 @@ constexpr uint64_t most_bytes_of_a_whole_pack = 4 << 20;
 // No meter counts the bytes of a round.
 constexpr uint64_t most_bytes_of_a_round = 64 << 20;
 
-// What a read takes the processor. By their wait, blocks would push all else out of the memory.
-constexpr Duration time_to_fetch_a_block(500);
 constexpr Duration time_of_a_round_trip = std::chrono::milliseconds(50);
 
 thread_local TaskBlocks* blocks_of_thread = nullptr;
@@ -45,6 +40,7 @@ class TaskBlocks::Fetch {
     BlockId id;                  // Of the whole pack.
     bool with_interior = false;  // If it is read whole.
     bool is_by_blocks = false;
+    bool has_missed = false;
     std::vector<size_t> blocks;
     Memo::Shared<PackTable> table;
 
@@ -53,18 +49,18 @@ class TaskBlocks::Fetch {
     [[nodiscard]] BlockId id_of(size_t block) const { return {id.map, id.pack, block}; }
   };
 
+  // Of one block, or of a whole pack or its border.
   struct Read {
     const Need* need = nullptr;
-    std::span<const size_t> blocks;  // In the order of their offsets.
-    uint64_t offset = 0;
-    uint64_t size_bytes = 0;
+    size_t block = BlockId::whole_pack;
+    StoreRange range;
   };
 
-  bool take_from_memory(Need& need);
-  static void plan_reads(Need& need, std::vector<Read>& reads);
+  bool take_from_whole_pack(const Need& need);
+  bool take_cached(const Need& need, size_t block);
+  void plan_reads(Need& need, std::vector<Read>& reads);
   void read_together(std::span<const Read> reads);
   bool has_arrived(const Need& need, const Result<std::string>& outcome);
-  void take_blocks(const Read& read, std::string_view bytes);
   void take_pack(const Need& need, const std::string& bytes);
   void keep_from(const Need& need, const Pack& pack);
   static void fetch_later_if_busy(const Need& need);
@@ -86,7 +82,9 @@ void TaskBlocks::Fetch::add(const WantedPack& wanted) {
     }
   }
   need.blocks.assign(blocks.begin(), blocks.end());
-  if (take_from_memory(need)) return;
+  std::erase_if(need.blocks,
+                [&](size_t block) { return task_.find(need.id_of(block)) != nullptr; });
+  if (need.blocks.empty() || take_from_whole_pack(need)) return;
   need.is_by_blocks = !map.lacks_tables_ && gets_a_table(need.entry()) &&
                       2 * need.blocks.size() <= blocks_of_a_pack;
   if (need.is_by_blocks && map.memory_ != nullptr)
@@ -94,16 +92,9 @@ void TaskBlocks::Fetch::add(const WantedPack& wanted) {
   needs_.push_back(std::move(need));
 }
 
-// Takes the blocks that it finds off the need, and says whether those were all.
-bool TaskBlocks::Fetch::take_from_memory(Need& need) {
+bool TaskBlocks::Fetch::take_from_whole_pack(const Need& need) {
   Memo* const memory = need.map.memory_;
-  std::erase_if(need.blocks, [&](size_t block) {
-    const BlockId id = need.id_of(block);
-    const auto fetched = memory != nullptr ? memory->find<FetchedBlock>(id.key()) : nullptr;
-    if (fetched) task_.keep(id, fetched->bytes);
-    return task_.find(id) != nullptr || fetched != nullptr;
-  });
-  if (need.blocks.empty() || memory == nullptr) return need.blocks.empty();
+  if (memory == nullptr) return false;
   const auto fetched = memory->find<FetchedPack>(need.id.part(need.with_interior).key());
   if (!fetched || fetched->bytes.empty()) return false;
   Pack pack;
@@ -124,12 +115,19 @@ void TaskBlocks::Fetch::fetch_tables() {
   }
   if (ranges.empty()) return;
   wait_.emplace();
-  const RoundOfReads round(store_, ranges);
+  const auto decoded = [&](size_t i, std::string_view bytes) {
+    return decode_table(bytes, askers[i]->rect(), askers[i]->entry());
+  };
+  const RoundOfReads round([&] {  // The memory holds them decoded.
+    return read_through(
+        {.disk = askers.front()->map.cache()}, store_, ranges,
+        [&](size_t i, std::string_view bytes) { return decoded(i, bytes).has_value(); });
+  });
   for (size_t i = 0; i < askers.size(); ++i) {
     Need& need = *askers[i];
     if (!round[i] && round[i].error().problem == Problem::not_found) need.map.lacks_tables_ = true;
     if (!has_arrived(need, round[i])) continue;
-    auto table = decode_table(*round[i], need.rect(), need.entry());
+    auto table = decoded(i, *round[i]);
     if (!table) continue;
     if (need.map.memory_ != nullptr)
       need.map.memory_->put(need.id.key(), *table, time_of_a_round_trip);
@@ -145,54 +143,62 @@ void TaskBlocks::Fetch::fetch_cells() {
   for (std::span<const Read> left = reads; !left.empty();) {
     size_t count = 0;
     for (uint64_t bytes = 0; count < left.size() && bytes < most_bytes_of_a_round; ++count) {
-      bytes += left[count].size_bytes;
+      const Read& read = left[count];
+      bytes += std::min<uint64_t>(read.range.size_bytes, read.need->entry().size_bytes);
     }
     read_together(left.first(count));
     left = left.subspan(count);
   }
   for (const Need& need : needs_) {
-    if (need.table && task_.check_answered(need.id)) fetch_later_if_busy(need);
+    if (need.has_missed && need.table && task_.check_answered(need.id)) fetch_later_if_busy(need);
   }
+}
+
+bool TaskBlocks::Fetch::take_cached(const Need& need, size_t block) {
+  const auto bytes = need.map.cached_block(need.id.pack, (*need.table)[block]);
+  if (bytes) task_.keep(need.id_of(block), *bytes);
+  return bytes.has_value();
 }
 
 void TaskBlocks::Fetch::plan_reads(Need& need, std::vector<Read>& reads) {
-  if (!need.table && need.entry().size_bytes > most_bytes_of_a_whole_pack) return;
+  const PackEntry& entry = need.entry();
+  if (need.table)
+    std::erase_if(need.blocks, [&](size_t block) { return take_cached(need, block); });
+  if (need.blocks.empty() || (!need.table && entry.size_bytes > most_bytes_of_a_whole_pack)) return;
+  need.has_missed = true;
   ++bytes_read_by_thread().cache_misses;
+  const std::string key = need.map.key_of(need.id.pack);
   if (!need.table) {
-    const PackEntry& entry = need.entry();
-    reads.push_back({&need, {}, 0, need.with_interior ? entry.size_bytes : entry.border_bytes});
+    reads.push_back(
+        {.need = &need, .range = {key, 0, need.with_interior ? UINT64_MAX : entry.border_bytes}});
     return;
   }
-  const PackTable& table = *need.table;
-  std::vector<size_t>& blocks = need.blocks;
-  std::ranges::sort(blocks, {}, [&](size_t block) { return table[block].offset; });
-  uint64_t end = 0;
-  for (auto block = blocks.begin(), first = block; block != blocks.end(); ++block) {
-    const BlockPlace& place = table[*block];
-    if (block == blocks.begin() || place.offset > end + widest_gap_bytes) {
-      first = block;
-      reads.push_back({&need, {}, place.offset});
-    }
-    end = std::max(end, uint64_t{place.offset} + place.size_bytes);
-    reads.back().blocks = {first, block + 1};
-    reads.back().size_bytes = end - reads.back().offset;
+  for (const size_t block : need.blocks) {
+    const BlockPlace& place = (*need.table)[block];
+    reads.push_back({&need, block, {key, place.offset, place.size_bytes}});
   }
 }
 
+// A whole pack is cached as a file, and not as a range.
 void TaskBlocks::Fetch::read_together(std::span<const Read> reads) {
   std::vector<StoreRange> ranges;
-  for (const Read& read : reads) {
-    const Need& need = *read.need;
-    const bool is_whole_object = read.blocks.empty() && need.with_interior;
-    ranges.push_back({need.map.key_of(need.id.pack), read.offset,
-                      is_whole_object ? UINT64_MAX : read.size_bytes});
-  }
+  for (const Read& read : reads) ranges.push_back(read.range);
+  const auto is_sound = [&](size_t i, std::string_view bytes) {
+    const auto& [need, block, range] = reads[i];
+    if (block != BlockId::whole_pack) return checksum(bytes) == (*need->table)[block].checksum;
+    return !range.is_whole() || bytes.size() == need->entry().size_bytes;
+  };
   if (!wait_) wait_.emplace();
-  const RoundOfReads round(store_, ranges);
+  const RoundOfReads round([&] { return read_through({}, store_, ranges, is_sound); });
   for (size_t i = 0; i < reads.size(); ++i) {
-    const Read& read = reads[i];
-    if (!has_arrived(*read.need, round[i]) || round[i]->size() != read.size_bytes) continue;
-    read.blocks.empty() ? take_pack(*read.need, *round[i]) : take_blocks(read, *round[i]);
+    const auto& [need, block, range] = reads[i];
+    if (!has_arrived(*need, round[i])) continue;
+    if (block == BlockId::whole_pack) {
+      take_pack(*need, *round[i]);
+    } else {
+      task_.keep(need->id_of(block), *round[i]);
+      need->map.range_cache().keep(range, *round[i]);
+    }
   }
 }
 
@@ -201,20 +207,6 @@ bool TaskBlocks::Fetch::has_arrived(const Need& need, const Result<std::string>&
   if (!outcome && outcome.error().problem == Problem::unavailable)
     task_.outages_.emplace(need.id, outcome.error());
   return outcome.has_value();
-}
-
-void TaskBlocks::Fetch::take_blocks(const Read& read, std::string_view bytes) {
-  const Need& need = *read.need;
-  for (const size_t block : read.blocks) {
-    const BlockPlace& place = (*need.table)[block];
-    const FetchedBlock fetched{
-        std::string(bytes.substr(place.offset - read.offset, place.size_bytes))};
-    if (checksum(fetched.bytes) != place.checksum) continue;
-    const BlockId id = need.id_of(block);
-    task_.keep(id, fetched.bytes);
-    if (need.map.memory_ != nullptr)
-      need.map.memory_->put(id.key(), fetched, time_to_fetch_a_block);
-  }
 }
 
 void TaskBlocks::Fetch::take_pack(const Need& need, const std::string& bytes) {

@@ -1,6 +1,6 @@
 // The blocks that one task has fetched ahead from a bucket (journal/few-round-trips.md).
 //
-// They are offered to the process's memory too, but a full memory turns them away, so the task has
+// They are offered to the cache of ranges too, but a full one turns them away, so the task has
 // its own copies until it ends. PackedMap's reader finds them through the thread.
 #pragma once
 
@@ -31,10 +31,7 @@ struct BlockId {
   auto operator<=>(const BlockId&) const = default;
 };
 
-// These two lie in the process's memory, under a BlockId.
-struct FetchedBlock {
-  std::string bytes;
-};
+// It lies in the process's memory, under a BlockId.
 struct FetchedPack {
   std::string bytes;  // Empty if the disk had room for them.
 };

@@ -15,6 +15,7 @@
 
 #include "base/loop.h"
 #include "store/circuit_breaker.h"
+#include "store/read_through.h"
 #include "store/stamps.h"
 
 namespace patchcensus {
@@ -38,6 +39,9 @@ class ClusterStore final : public Store {
 
   ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,
                std::string cluster_id, std::function<Instant()> now, std::string endpoint = "");
+
+  // A folder needs none. Requires: no other thread has the store yet.
+  void cache_ranges_in(RangeCache cache) { range_cache_ = is_remote() ? cache : RangeCache(); }
 
   // Reads the identity now, and the expected stamps that it has not yet found.
   [[nodiscard]] Result<> check();
@@ -92,6 +96,7 @@ class ClusterStore final : public Store {
     return store_->file_of(key);
   }
   [[nodiscard]] size_t puts_at_once() const override { return store_->puts_at_once(); }
+  [[nodiscard]] const RangeCache* range_cache() const override { return &range_cache_; }
 
  private:
   using Outcomes = std::vector<Result<std::string>>;
@@ -126,6 +131,7 @@ class ClusterStore final : public Store {
   const std::function<Instant()> now_;
   const std::string endpoint_;  // Of a bucket.
   CircuitBreaker breaker_{now_};
+  RangeCache range_cache_;
 
   mutable std::mutex mutex_;
   std::map<std::string, FailedReads> unreadable_;  // By key.

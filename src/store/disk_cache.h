@@ -13,8 +13,11 @@
 //
 // Neither a spare file nor one that is not listed takes the place of a file that is *in use*, which
 // means that it was read in the last five minutes. So a cache that is too small does not thrash.
+//
+// Ranges of objects (range_log.h) take up to half of the room, as they come, from the list's end.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <functional>
@@ -28,6 +31,7 @@
 
 #include "store/disk_calls.h"
 #include "store/file_reader.h"
+#include "store/range_log.h"
 
 namespace patchcensus {
 
@@ -60,12 +64,19 @@ class DiskCache {
         budget_bytes_(budget_bytes),
         key_prefix_(std::move(key_prefix)) {}
 
+  // Not for a folder that processes share, since each would count only its own ranges.
+  // Requires: no other thread has the cache yet.
+  void keep_ranges_too();
+  [[nodiscard]] std::optional<std::string> find_range(const StoreRange& range);
+  void put_range(const StoreRange& range, std::string_view bytes, bool is_wanted_again);
+
   [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;
 
   // Nothing if there is no such file. Asking counts as using it.
   [[nodiscard]] std::optional<uint64_t> size_of(const std::string& key) const;
 
-  // These two do not count as use. The second gives the checksums of the keys of all its files.
+  // These two do not count as use. The second gives the checksums of the keys of all its files,
+  // and of the folders of its ranges.
   [[nodiscard]] bool has(const std::string& key) const;
   [[nodiscard]] std::unordered_set<uint64_t> contents() const;
 
@@ -90,6 +101,8 @@ class DiskCache {
   std::chrono::milliseconds trim();
 
   void remove(const std::string& key) const;
+
+  // For ranges, the key is that of their folder.
   void remove_if(const std::function<bool(const std::string& key)>& condition);
 
  private:
@@ -107,6 +120,8 @@ class DiskCache {
   [[nodiscard]] bool take_hung_reads_of(const std::string& key) const;
   bool add(const std::string& key, uint64_t size_bytes,
            const std::function<bool(const std::filesystem::path&)>& write);
+  void make_folder() const;
+  [[nodiscard]] bool lend(uint64_t bytes);
   void count_files();
   [[nodiscard]] uint64_t most_bytes_with_spares() const;
   void find_surplus();
@@ -116,8 +131,9 @@ class DiskCache {
   [[nodiscard]] bool drop_files_after(size_t place, uint64_t needed_bytes);
 
   std::filesystem::path folder_;
-  uint64_t budget_bytes_;
+  std::atomic<uint64_t> budget_bytes_;  // Without what it has lent to the ranges.
   std::string key_prefix_;
+  std::optional<RangeLog> ranges_;
 
   mutable std::mutex readings_mutex_;
   mutable std::vector<Reading*> readings_;
@@ -132,6 +148,7 @@ class DiskCache {
   // As of the last count, with this process's changes since.
   Files files_;
   uint64_t used_bytes_ = 0;
+  uint64_t lent_bytes_ = 0;
   std::chrono::steady_clock::time_point count_due_;
   bool has_grown_ = false;  // Since it was last trimmed.
 };

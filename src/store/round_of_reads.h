@@ -11,11 +11,13 @@ namespace patchcensus {
 
 class RoundOfReads {
  public:
-  RoundOfReads(Store& store, std::span<const StoreRange> ranges) {
+  explicit RoundOfReads(const std::function<std::vector<Result<std::string>>()>& read) {
     MemoryMeter unlimited;
     const MeteredMemory not_the_tasks(unlimited);
-    outcomes_ = store.get_ranges(ranges);
+    outcomes_ = read();
   }
+  RoundOfReads(Store& store, std::span<const StoreRange> ranges)
+      : RoundOfReads([&] { return store.get_ranges(ranges); }) {}
   RoundOfReads(const RoundOfReads&) = delete;
   RoundOfReads& operator=(const RoundOfReads&) = delete;
   ~RoundOfReads() {

@@ -15,7 +15,7 @@ SOURCE = Path(__file__).parents[2] / "src"
 LONG = {"raster": "land", "patches": True, "patch_classes": list(range(1, 10_000))}
 
 # Every format of the program is either in one of these lists, or is damaged by the test below.
-NEVER_AN_OBJECT = {"rec", "ask", "saw", "pls", "fnd", "see", "qry", "chi", "fld", "die"}
+NEVER_AN_OBJECT = {"rec", "ask", "saw", "pls", "fnd", "see", "qry", "chi", "fld", "rng", "die"}
 MADE_AGAIN_BY_EACH_ATTEMPT = {"til", "med", "pts", "tre", "sub", "dat"}
 OF_STORED_INDEXES = {"his", "hip", "hit", "tab", "tbh", "tbn"}  # The cluster builds those again by itself.
 
