@@ -91,6 +91,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Small caches](small-caches.md) | Why caches that could hold one copy of everything still thrashed, and what they keep now. |
 | [Corrected imports](corrected-imports.md) | `import --from` copies the unchanged packs, and shares no object. |
 | [Cold caches](cold-caches.md) | Workers that were too busy to become quick, the first question, and building an index once. |
+| [One cache of ranges](read-through-cache.md) | Blocks, tables and histories are read through memory and a log on disk. The shard loader stays, for its folds. |
 | [Saying why a query was slow](slow-queries.md) | Every query is traced, and `--explain` only shows it. |
 | [Histories](histories.md) | A place in all its years is one read and one task. |
 | [A cold place in three round trips](few-round-trips.md) | A task keeps what it fetched, and reads for all its maps at once. |

@@ -37,8 +37,10 @@ A busy bucket does not open the circuit breaker. The reads by which a node finds
 | A control node reads its missing manifests in one round | 114 | 0.172 | 0.516 | 11; 7 to 8 |
 | A large query's leaves pass those that wait for the store | 155 | 0.220 | 0.678 | 0; 3 to 4 |
 
-The last two rows say more about the load than about the small places: the same code with [the cache of ranges](one-cache.md) gave 0.38 to 0.43 s at a load of about 100. The manifests matter only for a node's first queries, which this benchmark leaves out.
+The last two rows say more about the load than about the small places: the same code with [the cache of ranges](read-through-cache.md) gave 0.38 to 0.43 s at a load of about 100. The manifests matter only for a node's first queries, which this benchmark leaves out.
 Two rounds of reads, one of them repeated at 0.1 s, take 0.3 s. So without histories the p99 is at its limit.
+
+Alone on untouched ground (`alone --alone 149`), the p99 fell from 1.22 to 0.41 s, and the median stayed at 0.21 to 0.22 s. That is one run each, at loads of 120 and 166, and with all these changes and the cache.
 
 ## Batches alone
 

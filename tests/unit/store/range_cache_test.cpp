@@ -23,8 +23,8 @@ class RangeCacheTest : public testing::Test {
 
   RangeCacheTest() { disk.keep_ranges_too(); }
 
-  static StoreRange range_of(uint64_t number, const char* folder = "maps/a/") {
-    return {fmt::format("{}{}", folder, number / 4), number % 4 * range_bytes, range_bytes};
+  static StoreRange range_of(uint64_t number, const char* map = "maps/a/") {
+    return {fmt::format("{}{}", map, number / 4), number % 4 * range_bytes, range_bytes};
   }
   static std::string bytes_of(const StoreRange& range) {
     std::string bytes = name_of_range(range);
@@ -39,9 +39,9 @@ class RangeCacheTest : public testing::Test {
     EXPECT_TRUE(!found || *found == bytes_of(range));
     return found.has_value();
   }
-  int hits_among(int first, int end, const char* folder = "maps/a/") {
+  int hits_among(int first, int end, const char* map = "maps/a/") {
     int hits = 0;
-    for (int number = first; number < end; ++number) hits += ask(range_of(number, folder)) ? 1 : 0;
+    for (int number = first; number < end; ++number) hits += ask(range_of(number, map)) ? 1 : 0;
     return hits;
   }
 
