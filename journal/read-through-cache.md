@@ -9,7 +9,7 @@ A store that is a folder has no such cache, since the kernel keeps its pages.
 | Question | Choice, and why |
 |---|---|
 | A file for each range? | No. 64 GB of blocks would be millions of files, and the cache of files counts and sorts all of its own to evict one. Ranges are appended to up to 64 segments, and the oldest is dropped whole. |
-| What keeps a scan from flushing it? | A full log takes a range only at its second miss. A range that is read from the oldest quarter is appended again. The memory has [its own rule](one-cache.md). |
+| What keeps a scan from flushing it? | A full log takes a range only at its second miss. A range that is read from the oldest quarter is appended again, if that drops nothing. At first it might, and reading the log in its order then left 4 hits of 40. The memory has [its own rule](one-cache.md). |
 | Do ranges outlast a restart? | No. The segments have no names, so nothing has to be recovered, and a purged map cannot wait in a stopped worker's disk. A restart costs one round trip for each busy place. |
 | How much room? | Up to half of `cache_bytes`, borrowed segment by segment from the end of [the wanted files](wanted-files.md). The index is held to 2^19 ranges, or 40 MB. |
 | A cache that workers share? | Memory only, since each process would count only its own segments. |

@@ -75,12 +75,21 @@ std::optional<std::string> RangeLog::find(const StoreRange& range) {
   const bool is_ours = in.text() == name;
   const std::string_view bytes = in.text();
   if (!is_ours || !in.finished()) return std::nullopt;
-  if (is_old) put(range, bytes, /*is_wanted_again=*/true);
+  // If that could drop a segment, reading the log in its order would drop each just before its
+  // turn.
+  if (is_old) append(range, bytes, /*may_drop_oldest=*/false);
   return std::string(bytes);
 }
 
-// A reader that comes before the bytes are written finds no record, which is a miss.
 void RangeLog::put(const StoreRange& range, std::string_view bytes, bool is_wanted_again) {
+  std::unique_lock lock(mutex_);
+  const bool is_full = segments_made_ > segments_.size();
+  lock.unlock();
+  if (is_wanted_again || !is_full) append(range, bytes, is_wanted_again);
+}
+
+// A reader that comes before the bytes are written finds no record, which is a miss.
+void RangeLog::append(const StoreRange& range, std::string_view bytes, bool may_drop_oldest) {
   MemoryMeter own;  // The task that happens to add a range does not pay for the index.
   const MeteredMemory metered(own);
   if (most_segments_ == 0 || bytes.size() > segment_bytes_ / 2) return;
@@ -90,8 +99,7 @@ void RangeLog::put(const StoreRange& range, std::string_view bytes, bool is_want
   out.text(bytes);
   const std::string record = seal(range_tag, out.take());
   std::unique_lock lock(mutex_);
-  if (!is_wanted_again && segments_made_ > segments_.size()) return;
-  if (!has_room_for(record.size()) && !add_segment(lock, is_wanted_again)) return;
+  if (!has_room_for(record.size()) && !add_segment(lock, may_drop_oldest)) return;
   const Place place{segments_.back(), static_cast<uint32_t>(segments_.back()->used_bytes),
                     static_cast<uint32_t>(record.size())};
   place.segment->used_bytes += record.size();

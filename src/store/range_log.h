@@ -51,6 +51,7 @@ class RangeLog {
     uint32_t size_bytes = 0;
   };
 
+  void append(const StoreRange& range, std::string_view bytes, bool may_drop_oldest);
   [[nodiscard]] bool has_room_for(uint64_t size_bytes) const;
   [[nodiscard]] bool add_segment(std::unique_lock<std::mutex>& lock, bool may_drop_oldest);
   void drop(const std::shared_ptr<Segment>& segment);

@@ -147,6 +147,7 @@ class ColdQuery : public testing::Test {
   }
 
   void start_worker(uint64_t memory_bytes, uint64_t disk_bytes) {
+    memory.set_budget(0);  // A new worker remembers nothing.
     memory.set_budget(memory_bytes);
     const auto disk =
         std::make_shared<DiskCache>(folder.path() / std::to_string(++workers), disk_bytes);
