@@ -25,6 +25,14 @@ std::string folder_of_object(const std::string& key) {
   return key.substr(0, key.rfind('/') + 1);
 }
 
+// Not every file system knows O_TMPFILE. If this fails, so do all reads and writes.
+int create_nameless_file_in(const std::filesystem::path& folder) {
+  const std::string path = (folder / "ranges.tmp").string();
+  const int file = open(path.c_str(), O_CREAT | O_TRUNC | O_RDWR | O_CLOEXEC, 0600);
+  unlink(path.c_str());
+  return file;
+}
+
 }  // namespace
 
 struct RangeLog::Segment {
@@ -35,7 +43,7 @@ struct RangeLog::Segment {
   };
 
   Segment(const std::filesystem::path& folder, uint64_t its_number)
-      : file(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)), number(its_number) {}
+      : file(create_nameless_file_in(folder)), number(its_number) {}
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
   ~Segment() {
