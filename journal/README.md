@@ -16,7 +16,7 @@ got wrong on the way. It opens with a summary of three lines.
 
 ## After 0.2.0
 
-The bugs have a page each, and [an index by subject](bugs.md). Beside them stand the [first](promise-check-1.md), the [second](promise-check-2.md), the [third](promise-check-3.md), the [fourth](promise-check-4.md), the [fifth](promise-check-5.md), the [sixth](promise-check-6.md) and the [seventh](promise-check-7.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
+The bugs have a page each, and [an index by subject](bugs/README.md). Beside them stand the [first](checks/promise-check-1.md), the [second](checks/promise-check-2.md), the [third](checks/promise-check-3.md), the [fourth](checks/promise-check-4.md), the [fifth](checks/promise-check-5.md), the [sixth](checks/promise-check-6.md) and the [seventh](checks/promise-check-7.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
 [the suite's rare failures](rare-failures.md), [the check of the changed tests](changed-tests.md), [what the checks of reading cost](cost-of-reading-checks.md) and [why FRAGSTATS counts fewer cores](fragstats-cores.md).
 
 [The release of 0.4.0](release-0.4.0.md) has its last checks.
@@ -150,16 +150,16 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The halo on the globe](halo-on-the-globe.md) | Which cells a map in degrees can forget, and who does the upper merges. |
 | [Racing landschaft](racing-landschaft.md) | Where the time of every metric went, and what took a third of it away. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
-| [The first check of the promises](promise-check-1.md) | The fixes after 0.2.0 under load and faults: seeds, verdicts and five new bugs. |
-| [The second check of the promises](promise-check-2.md) | The same on later code: three runs that failed, one death that is not explained, and five new bugs. |
-| [The third check of the promises](promise-check-3.md) | The same again, with the rows that had been left out, 120 billion cells, and three new bugs. |
-| [The fourth check of the promises](promise-check-4.md) | The same again, with a checker of linearizability, attacks on thirteen fixes, and seven new bugs. |
-| [The fifth check of the promises](promise-check-5.md) | The same again, with bad disks on five control nodes, bad caches, cut downloads and floods, and one new bug. |
-| [The sixth check of the promises](promise-check-6.md) | The same again, with 1,000 workers and the simulator, part of a sweep, and no new bug. |
-| [The seventh check of the promises](promise-check-7.md) | Queries and several maps under load and faults, and a second reading of the fault tests that changed for 0.4. |
-| [The eighth check of the promises](promise-check-8.md) | What is remembered, under load and faults; copies of a bucket against the two-step proof; and a second reading of the fault tests. |
-| [The ninth check of the promises](promise-check-9.md) | A portal's rights, expiries, usage, temporary keys, cold queries and straying uploads, under load and faults. |
-| [The eleventh check of the promises](promise-check-11.md) | Five control nodes with TLS, wrong clocks, and a folder that is slow, full or failing, under load. |
+| [The first check of the promises](checks/promise-check-1.md) | The fixes after 0.2.0 under load and faults: seeds, verdicts and five new bugs. |
+| [The second check of the promises](checks/promise-check-2.md) | The same on later code: three runs that failed, one death that is not explained, and five new bugs. |
+| [The third check of the promises](checks/promise-check-3.md) | The same again, with the rows that had been left out, 120 billion cells, and three new bugs. |
+| [The fourth check of the promises](checks/promise-check-4.md) | The same again, with a checker of linearizability, attacks on thirteen fixes, and seven new bugs. |
+| [The fifth check of the promises](checks/promise-check-5.md) | The same again, with bad disks on five control nodes, bad caches, cut downloads and floods, and one new bug. |
+| [The sixth check of the promises](checks/promise-check-6.md) | The same again, with 1,000 workers and the simulator, part of a sweep, and no new bug. |
+| [The seventh check of the promises](checks/promise-check-7.md) | Queries and several maps under load and faults, and a second reading of the fault tests that changed for 0.4. |
+| [The eighth check of the promises](checks/promise-check-8.md) | What is remembered, under load and faults; copies of a bucket against the two-step proof; and a second reading of the fault tests. |
+| [The ninth check of the promises](checks/promise-check-9.md) | A portal's rights, expiries, usage, temporary keys, cold queries and straying uploads, under load and faults. |
+| [The eleventh check of the promises](checks/promise-check-11.md) | Five control nodes with TLS, wrong clocks, and a folder that is slow, full or failing, under load. |
 
 | Further questions | |
 |---|---|
@@ -206,28 +206,28 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [Breaking the fixes of the clients](breaking-the-fixes-of-clients.md)
 - [Breaking the store's fixes](breaking-the-stores-fixes.md)
 - [Promises that the documents contradict or have weakened](contradicting-promises.md)
-- [The eleventh check of the promises](promise-check-11.md)
+- [The eleventh check of the promises](checks/promise-check-11.md)
 - [Tests that had come to ask for less](restored-strictness.md)
 - [The independent test of the analyses](testing-the-analyses.md)
 - [The independent test of the operator's tools](testing-the-operators-tools.md)
 - [Features and speed work that are not shipped](unshipped-0.4.md)
 - [The independent test of stopped work](breaking-stopped-work.md)
 - [The question about fill, on 620 independent maps](fill-question-on-620-maps.md)
-- [The twelfth check of the promises](promise-check-12.md)
+- [The twelfth check of the promises](checks/promise-check-12.md)
 - [Faults that strain a busy cluster](strained-clusters.md)
 - [The targets for speed on 800 cores](speed-targets.md)
 - [The leads about inputs](leads-about-inputs.md)
 - [Leads about the store](leads-about-the-store.md)
-- [The thirteenth check of the promises](promise-check-13.md)
+- [The thirteenth check of the promises](checks/promise-check-13.md)
 - [Breaking the last fixes of the clients](breaking-the-last-fixes-of-clients.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [A second reading of the four rules](second-reading-0.5.md)
-- [The fourteenth check of the promises](promise-check-14.md)
+- [The fourteenth check of the promises](checks/promise-check-14.md)
 - [The second independent test of the operator's tools in 0.4.0](testing-backups-of-a-running-store.md)
 - [The independent test of plain use](testing-plain-use.md)
 - [The independent test of the upgrade to 0.4.0](testing-the-upgrade-to-0.4.0.md)
 - [Breaking the last fixes of trends and of the page](breaking-the-fixes-of-trends.md)
 - [The independent test of the last fixes of nodes in 0.4.0](breaking-the-last-fixes-of-nodes.md)
-- [The fifteenth check of the promises](promise-check-15.md)
-- [The sixteenth check of the promises](promise-check-16.md)
+- [The fifteenth check of the promises](checks/promise-check-15.md)
+- [The sixteenth check of the promises](checks/promise-check-16.md)
 - [An independent test of the last fixes of inputs](testing-the-fixes-of-inputs.md)

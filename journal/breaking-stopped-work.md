@@ -9,7 +9,7 @@ A short comparison with 7bab56d9, on one control node and two workers. It found 
 - `--mmu-fill neighbour` on 394 random maps: equal.
 
 **A201**, caused by a185aad9: the price charges a polygon its whole box, so 607 slanting strips as barriers are refused, where
-7bab56d9 took 0.5 s. So is a radius of 300 on a sparse map (0.19 s). See `tests/regressions/test_overpriced_queries.py`.
+7bab56d9 took 0.5 s. So is a radius of 300 on a sparse map (0.19 s). See `tests/regressions/jobs/test_overpriced_queries.py`.
 
 Only read: kills by the kernel, shared bans, paged sets, long ranges, and the removal of dead maps from caches.
 

@@ -19,7 +19,7 @@ Most misses are clouds. Some cannot be told from a class, such as 15 between 12 
 
 ## Finds
 
-Their tests are in `tests/regressions/test_fill_rule_and_stored_values.py`.
+Their tests are in `tests/regressions/reading/test_fill_rule_and_stored_values.py`.
 
 | Id | What goes wrong | Caused by the change |
 |---|---|---|

@@ -11,7 +11,7 @@ The independent test of the clients' fixes read the changes to Python, R, QGIS a
 
 ## Finds
 
-Their tests are in `tests/regressions/test_losses_that_clients_miss.py` and `test_sketches_across_years.py`: 14 cases failed, and their 10 controls passed.
+Their tests are in `tests/regressions/clients/test_losses_that_clients_miss.py` and `test_sketches_across_years.py`: 14 cases failed, and their 10 controls passed.
 
 | Id | Rank | Caused by a fix | What goes wrong |
 |---|---|---|---|

@@ -21,9 +21,9 @@ The first run of the arrays failed on NLCD, because the referee took Mercator's 
 
 ## Leads
 
-- In `.xlsx`, degrees that are typed as a time, to show as 9°43'48", are read as a 24th of that. The site then lies off the map. That and the next are [C609](bug-c609-times-as-coordinates.md).
+- In `.xlsx`, degrees that are typed as a time, to show as 9°43'48", are read as a 24th of that. The site then lies off the map. That and the next are [C609](bugs/regions/c609-times-as-coordinates.md).
 - The wheel reads a date in a column of coordinates as a number of days.
-- The page refuses a table of sites that has a blank row or tabs. Beside `x` and `y`, it overlooks columns such as `Lon_DD`, which the command line prefers ([C608](bug-c608-titles-of-degrees-on-the-page.md)).
+- The page refuses a table of sites that has a blank row or tabs. Beside `x` and `y`, it overlooks columns such as `Lon_DD`, which the command line prefers ([C608](bugs/page/c608-titles-of-degrees-on-the-page.md)).
 - The page refuses a shapefile in EPSG:4807, which the command line reads. In 39 other CRSs, the text of the `.prj` gave the shapefile's cells.
 - A folder's warning says that its `.vat.dbf` files were skipped, although their names are used.
 

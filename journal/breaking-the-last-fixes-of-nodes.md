@@ -5,8 +5,8 @@ It ran on 1a466afe, e704ba9b and a2654d78. It saw no loss of confirmed data.
 
 | What | How | Outcome |
 |---|---|---|
-| Renewal, R501 | With and without the workers' keys; after a move of the store | [D601](bug-d601-workers-keys-in-a-renewal.md), [D603](bug-d603-outdated-workers-file.md) |
-| Pending jobs, R404 | 670 jobs of 7bab56d9 on maps in over 20 CRSs, each compared with a fresh one | [D602](bug-d602-pending-shapes-in-two-zones.md), and D604: a polygon without a CRS still ran if its vertices lay on the edge of a map. On a2654d78, 36 sound jobs failed in the ways of [H325](bug-h325-sound-jobs-fail-in-an-upgrade.md); 34 did so before these fixes too. |
+| Renewal, R501 | With and without the workers' keys; after a move of the store | [D601](bugs/nodes/d601-workers-keys-in-a-renewal.md), [D603](bugs/nodes/d603-outdated-workers-file.md) |
+| Pending jobs, R404 | 670 jobs of 7bab56d9 on maps in over 20 CRSs, each compared with a fresh one | [D602](bugs/upgrades/d602-pending-shapes-in-two-zones.md), and D604: a polygon without a CRS still ran if its vertices lay on the edge of a map. On a2654d78, 36 sound jobs failed in the ways of [H325](bugs/upgrades/h325-sound-jobs-fail-in-an-upgrade.md); 34 did so before these fixes too. |
 | Exchanged disks, S425 | Seeds 1 to 4 with three nodes, 5 with five. Under load, disks were exchanged, copied or emptied beside a node that was behind. The founder was then killed or frozen, or the disks were put back. | 56 rounds, 49 with a founding. None of about 1,700 acknowledged jobs was lost. The slowest round healed 48 s after its last fault. |
 | Sums by region, H603 | 333 random changes and densities: the earlier program, the new one, and a cluster | All equal. 300,000 buffers took a worker to 200 MiB, where they took 3,999. |
 | Older releases, R502 | Three new nodes beside two frozen ones of 7bab56d9 | They served after 9 to 28 s. `take-over` named a node that still ran. |

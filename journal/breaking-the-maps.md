@@ -15,7 +15,7 @@ True metres, background and mosaics held. Fill did not, where clouds or lakes ha
 | A legend in Excel's plain CSV | Refused for its encoding | Still refused, with the remedy. We tried Windows-1252 unless three high bytes stood in a row, and took it out: that guess garbles Polish and Czech names in silence |
 | `fill=[0, 255]` in Python | Refused, though R takes it | Read |
 | A zipped map whose `.msk` differs from its name in case | The result said "with a mask", and counted the masked cells. GDAL lists the folder only when asked for something like the no-data value, and a call that did so by chance had gone | The reader asks for it first |
-| One `--group` alone | `pland` 100 and `ed` 0 | The same, with a warning. [That is by definition](bug-g90-lone-group.md) |
+| One `--group` alone | `pland` 100 and `ed` 0 | The same, with a warning. [That is by definition](bugs/reading/g90-lone-group.md) |
 
 Two first attempts were too eager:
 

@@ -1,7 +1,7 @@
 # Breaking the store check
 
 [The check of the store](store-check.md) and [the upgrade of all control nodes together](upgrades.md) were tried by following the manual, with the released 0.3.0 as the old program.
-Three things gave way and were mended. One way to lose a restored map was left, and [mended later](bug-v85-paused-collector-of-0-2-0.md). Each trial ran once or twice, on six cores of a busy machine.
+Three things gave way and were mended. One way to lose a restored map was left, and [mended later](bugs/backups/v85-paused-collector-of-0-2-0.md). Each trial ran once or twice, on six cores of a busy machine.
 
 ## What gave way
 

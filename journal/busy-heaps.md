@@ -6,7 +6,7 @@ We raced two other allocators, and kept glibc's.
 ## The problem
 
 Under [the observatory's mix](observatory-tuned.md#two-causes-at-24-g-cells), 30 to 43% of the workers' time was the kernel's. Threads ended all the time, because
-their buffers passed [a quarter of the budget](bug-j73-buffers-of-threads.md). Each that ended called `malloc_trim`, which calls `madvise` on every free stretch of every heap,
+their buffers passed [a quarter of the budget](bugs/limits/j73-buffers-of-threads.md). Each that ended called `malloc_trim`, which calls `madvise` on every free stretch of every heap,
 under that heap's lock. Each call interrupts the other cores. On real machines, tiny questions then waited 100 to 200 ms for those locks.
 
 ## What was tried

@@ -35,9 +35,9 @@ The independent review of the promises found these by reading the documents of 7
 | Id | Verdict |
 |---|---|
 | X1, X14 | Promise 6 has its old words again. G20 breaks it, and is a known issue with a failing test. |
-| X2 | The program broke the stronger wording, for cancels and purges too. It is mended as [R401](bug-r401-withdrawals-without-the-folder.md). An expiry is still recorded only once the folder is back, but the token gets 503 from its date on. |
+| X2 | The program broke the stronger wording, for cancels and purges too. It is mended as [R401](bugs/security/r401-withdrawals-without-the-folder.md). An expiry is still recorded only once the folder is back, but the token gets 503 from its date on. |
 | X3 | V81 is mended. |
-| X4 | It stays a limit, since [no program can tell](bug-v86-stray-writes.md#what-no-program-can-do) such a copy from the store. |
+| X4 | It stays a limit, since [no program can tell](bugs/backups/v86-stray-writes.md#what-no-program-can-do) such a copy from the store. |
 | X5 | The text was too short. A read must not show what two old disks could undo (promises 6 and 13), and those promises come first. recovery.md now names the conditions, as P103 always did. |
 | X6 | 25 is a promise again. What breaks it is among the known issues. |
 | X7 | P159 and P170 cannot both hold for the file of `--regions-out`. P170 is the one about that file, so it stands, and regions.md names the exception. The file is written in parts, before any worker knows which classes the other regions have. Programs that count a class's rows, to learn how many farms have it, would also become wrong in silence. |

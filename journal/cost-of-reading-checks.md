@@ -23,8 +23,8 @@ Processor seconds for `run --threads 2` on 144 million cells, as the median of f
 We wrote one map in 77 ways, with every driver of GDAL 3.6 that would take it. Each file that 0.2.0 reads gives the same digest now: on a disk, beneath a VRT,
 in a zip or tar file, and through a URL, `/vsicurl/` and `s3://`. The sample maps give the same numbers and warnings, with Debian's GDAL and with the wheel's.
 
-After the fix of [E50](bug-e50-side-files-past-our-file-system.md) we compared with 0.2.0 again, in 960 runs with the two builds: a file of each driver on a disk, on a server, in a zip file,
-behind `vrt://` and beneath VRTs of each, and the sample maps. No digest or area differed, and nothing more was refused. Of 472 runs on cut files, four were wrong, all by [E52](bug-e52-cut-fax.md).
+After the fix of [E50](bugs/reading/e50-side-files-past-our-file-system.md) we compared with 0.2.0 again, in 960 runs with the two builds: a file of each driver on a disk, on a server, in a zip file,
+behind `vrt://` and beneath VRTs of each, and the sample maps. No digest or area differed, and nothing more was refused. Of 472 runs on cut files, four were wrong, all by [E52](bugs/reading/e52-cut-fax.md).
 
 ## Damaged files
 

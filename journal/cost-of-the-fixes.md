@@ -1,7 +1,7 @@
 # What the fixes after 0.2.0 cost
 
 `run` and `import --to` take as long as before. On a local cluster, a burst of tiny jobs takes 1.2 to 1.8 times as long, and the control nodes work 1.6 to 1.8 times as much for it.
-We did not profile that, but each change now needs [a proof](bug-h1-copy-of-the-store.md). Nothing was tuned.
+We did not profile that, but each change now needs [a proof](bugs/store/h1-copy-of-the-store.md). Nothing was tuned.
 
 0.2.0 (be29c50) and 17197c64 took turns on an otherwise idle AMD EPYC VM with 32 cores.
 
@@ -28,4 +28,4 @@ We did not profile that, but each change now needs [a proof](bug-h1-copy-of-the-
 | 1 | 3 | 0.44 (0.40 to 0.44) | 0.61 (0.60 to 0.64) | 4.4, 8.0 |
 | 250 | 3 | 0.38 (0.34 to 0.38) | 0.45 (0.45 to 0.51) | 3.6, 5.6 |
 
-A bucket, many machines and a cluster's import were not timed here. The bugs' own pages have what [the proof](bug-h1-copy-of-the-store.md) costs on a bucket, and what the sandbox costs an import.
+A bucket, many machines and a cluster's import were not timed here. The bugs' own pages have what [the proof](bugs/store/h1-copy-of-the-store.md) costs on a bucket, and what the sandbox costs an import.

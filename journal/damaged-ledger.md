@@ -31,7 +31,7 @@ The first four were rejected on paper.
 Each of the three parts has one job:
 
 1. **No wrong answer** (`ledger/cross_check.h`). A second member repeats each transaction's reads, and the answer counts only
-   if both find the same. This holds from the first instant, whatever the damage is. Of five members, [three must agree](bug-u70-two-stale-members.md).
+   if both find the same. This holds from the first instant, whatever the damage is. Of five members, [three must agree](bugs/ledger/u70-two-stale-members.md).
 2. **Who is damaged** (`ledger/damage_check.h`). Each value is sealed together with its key. We read the database file ourselves and
    check its tree, its revisions and every seal. That needs no other node, so it runs before etcd starts, on every backup, and
    before a restore.
@@ -86,6 +86,6 @@ version. The assertions are unchanged.
   comparison, but its answers do not count. If only two members are up and they differ in this way, they refuse what they
   disagree on until the third returns.
 - A flip in the log or a snapshot file of a running node is found at its next start, which is when etcd reads them.
-- A damaged leader can still send a snapshot to a member that is far behind. Both then fail the file check and leave ([the trial](bug-g23-damaged-snapshot.md)).
+- A damaged leader can still send a snapshot to a member that is far behind. Both then fail the file check and leave ([the trial](bugs/ledger/g23-damaged-snapshot.md)).
 - Records that 0.1 wrote have no seal until they are written again. Only the confirmation and the comparison guard their keys.
 - If a voter is found damaged while another node is still a learner, the ledger has no quorum and needs `restore --from-disk`.

@@ -67,8 +67,8 @@ A checksummed tombstone alone seemed enough at first. It is not: a deleted map m
 Garbage stays for one more round of the collector, and every control node now makes the rounds, each at a third of the
 pace. An import, or a job with stored parts, ends with one listing. Deleted maps take their space for a week.
 
-- A node could not tell a copy of its store from the store. [Now it can](bug-h1-copy-of-the-store.md).
-- A write that was under way as a folder was covered could land on the cover. [Now it cannot](bug-g22-write-on-a-cover.md).
+- A node could not tell a copy of its store from the store. [Now it can](bugs/store/h1-copy-of-the-store.md).
+- A write that was under way as a folder was covered could land on the cover. [Now it cannot](bugs/store/g22-write-on-a-cover.md).
 - A store of 0.1 is recognised by its `ledger/CLUSTER/` folder. A control node of 0.1 that ran on an empty mount point may
   have left one there, so clear such mount points before upgrading.
 - An object that is written more than 15 minutes after its upload was closed and collected has no record, and stays.

@@ -50,7 +50,7 @@ add up to less than 2⁹⁴ on any map. A plain sum holds 2¹²⁷, and a `WideS
 | The logarithms of PAFRAC | 47 | 90 | 137 | |
 | Faces times the root of the cells, for COHESION | 107 | 107 | | |
 | Each cell's size times its patch's, for `mesh_cbc` | | | 188 | |
-| Any measure, once [huge values](bug-n9-prox-overflow.md) are shifted | 72 | 115 | 187 | 166 |
+| Any measure, once [huge values](bugs/metrics/n9-prox-overflow.md) are shifted | 72 | 115 | 187 | 166 |
 | Within one patch: sizes times positions, for the centroid | | 119 | | |
 | Within one patch: lengths times weights, for ECON (unsigned) | | 127 | | |
 | Within one patch: distances times sizes, for GYRATE | | | | 156 |

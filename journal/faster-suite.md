@@ -52,7 +52,7 @@ The arithmetic above was wrong twice. The first phase took twelve minutes and no
 - **Give each trial cores of its own.** Six trials would have five cores each, and a story drops faults below eight. Its peaks could not use the others' idle cores either.
 - **Run eight trials at once.** They take three to four cores each, which would leave none idle.
 - **Shorten the program's timeouts by a setting.** That changes the timing of fault tests, and a sleeping test costs only a process.
-- **A network for each test.** No test names a port, and [the counter of ports](bug-c13-taken-port.md) comes round only after 1,900 clusters.
+- **A network for each test.** No test names a port, and [the counter of ports](bugs/nodes/c13-taken-port.md) comes round only after 1,900 clusters.
 
 ## Tests that could not fail, or failed by chance
 

@@ -7,7 +7,7 @@ Background is labeled like a class and taken out at the end, so it needed no cha
 
 ## The problem
 
-A MapBiomas export gave 10.5% forest for a published 22%. [The warning](bug-k20-zeros-round-a-clip.md) needed zeros in the upper
+A MapBiomas export gave 10.5% forest for a published 22%. [The warning](bugs/reading/k20-zeros-round-a-clip.md) needed zeros in the upper
 left corner, 50 cells a side, and no declared no-data value. Its fallback was off under a reclass. It knew nothing of 255 or -9999,
 and a warning beside a wrong number still leaves the wrong number in a script's table.
 
@@ -84,7 +84,7 @@ The rule was tuned on two sets of 800, and this is a third from the same maps an
 | Sound amounts, asked about | 86 | 10 | 10 |
 
 The sound amounts that are asked about are percentages with wide stretches of 0 on the rim, as before.
-These figures include the fixes of [I202](bug-i202-fill-within-the-range.md) and [I213](bug-i213-seas-with-a-late-code.md).
+These figures include the fixes of [I202](bugs/reading/i202-fill-within-the-range.md) and [I213](bugs/reading/i213-seas-with-a-late-code.md).
 
 What went wrong on the way: asking about a far 255 wherever it lies, beside any codes, refused scattered codes such as 0, 7, 20, 255. And on a mosaic of the world with one small tile,
 every value was "missed by the sample", which had counted as a sign of clouds.

@@ -58,7 +58,7 @@ it, once the cells are over about 8 km apart on nearly the same parallel of a 10
 curved region of influence for each.
 
 0.2.0 therefore ranked pairs by the longer of that rectangle's diagonal and its sides. Near a pole that chose neighbours twice too far away
-([K11](bug-k11-nearest-on-the-ellipsoid.md)). The search now ranks by the geodesic. It keeps each hidden cell until the rectangle holds all that
+([K11](bugs/metrics/k11-nearest-on-the-ellipsoid.md)). The search now ranks by the geodesic. It keeps each hidden cell until the rectangle holds all that
 the cell could be nearest to, which follows from its gaps to the cells that hide it (`measuring/hidden_runs.h`). [A later rule](halo-on-the-globe.md) keeps far fewer.
 
 ## What failed

@@ -2,7 +2,7 @@
 
 **The problem.** Some 40 bug pages named a mosaic, and six were open. We rewrote each VRT's XML to move its tiles to whole cells, let GDAL read it, and then
 predicted where GDAL would leave gaps. A cell size was judged to be rounded by counting its digits. Each fix of that guess spoiled another mosaic
-([E80](bug-e80-tile-beside-the-grid-of-a-vrt.md), [C81](bug-c81-exact-cells-taken-for-rounded.md), [A80](bug-a80-seams-opened-again.md)). Two tiles that state
+([E80](bugs/mosaics/e80-tile-beside-the-grid-of-a-vrt.md), [C81](bugs/mosaics/c81-exact-cells-taken-for-rounded.md), [A80](bugs/mosaics/a80-seams-opened-again.md)). Two tiles that state
 0.00833 for 1/120 of a degree gave two patches for one in a plain `gdalbuildvrt` mosaic, with no warning. As a folder, they were refused.
 
 **The rule.** A VRT that only places files is a list of tiles. The code that reads a folder reads it, with the folder's tolerance, and GDAL never sees it whole.

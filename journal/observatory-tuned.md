@@ -146,7 +146,7 @@ These are single runs of the whole mix on 32 cores, at 300 questions a second on
 | Dropped: threads may keep half of the budget, not a quarter | 47% | 53 | 12 in 32 s |
 | Chips are labeled in bands of 2 M cells, and the farms are stored with `regions add` | none, with a p99 of 0.21 s | 64 | 296 in 32 s |
 
-**Workers retire their threads.** A thread keeps 20 to 70 MB of buffers, and a worker of four cores has up to 24 threads. Together they pass [the limit on such buffers](bugs.md#memory-and-other-limits-of-a-node) (J73),
+**Workers retire their threads.** A thread keeps 20 to 70 MB of buffers, and a worker of four cores has up to 24 threads. Together they pass [the limit on such buffers](bugs/README.md#memory-and-other-limits-of-a-node) (J73),
 so each task ends its thread, and the next faults the same memory in again. A higher limit stops that, but would loosen the bound on a worker's memory.
 Lists went back to doubling, since a quarter ahead lowered what a task needs, and a test of the limits is set by that. So this cause is only halved.
 

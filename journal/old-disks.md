@@ -43,7 +43,7 @@ a second look at the members; otherwise one could restart on an old disk while i
 
 ## Keeping the store off the job's path
 
-(Since [C11](bug-c11-unmarked-job.md), this holds only for reads. A client's change waits for the marks.)
+(Since [C11](bugs/ledger/c11-unmarked-job.md), this holds only for reads. A client's change waits for the marks.)
 
 Waiting for a put before each answer would add the store's latency twice to every job, and refuse
 everything while the store is down. But a write that *all* members have survives any minority of old
@@ -110,9 +110,9 @@ ended on the same revision.
 - A copy that reaches its mark is accepted, though it may lack a vote, or an entry that no client has
   been told of. If that node then forms a quorum with a laggard, a third member that had applied the
   entry could differ from them. It takes a copy from the node's last moments. `test_a_disk_that_has_forgotten_its_vote_costs_no_job` brings
-  it about: no answer is wrong, and the third member rejoins. A copy that had forgotten several elections did lose jobs, until [O72](bug-o72-forgotten-elections.md) was mended.
+  it about: no answer is wrong, and the third member rejoins. A copy that had forgotten several elections did lose jobs, until [O72](bugs/ledger/o72-forgotten-elections.md) was mended.
 - A node that dies just as it goes on alone must come back, though the two others may have their good disks again
-  ([why](bug-c27-two-ledgers.md)).
+  ([why](bugs/ledger/c27-two-ledgers.md)).
 - While the store and a control node are both down, the ledger refuses.
 - These tests simulate power loss by SIGKILL, which keeps unsynced writes. Real losses of power are in
   [the fault campaign](fault-campaign.md#on-real-machines).

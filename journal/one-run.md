@@ -121,7 +121,7 @@ None of these had the machine to itself.
 
 | Where | Commit | Outcome |
 |---|---|---|
-| Four cores | d9d0c2d3 | Stopped after a test of the page had shown [H89](bug-h89-port-that-browsers-refuse.md). |
+| Four cores | d9d0c2d3 | Stopped after a test of the page had shown [H89](bugs/nodes/h89-port-that-browsers-refuse.md). |
 | Four cores | a6e019e3 | `./dev test` passed, in 115 minutes. On so few cores most fault trials leave out some faults. |
 | A minimal Debian 12, as a user with `sudo` | d9d0c2d3, c320a214 | `./dev demo` passed on the first. In `./dev test` on the second, six end-to-end tests failed while another user's clusters ran on that network, apparently from [taken ports](rare-failures.md). The other stages passed, and the fault trials were stopped. |
-| A minimal Debian 13, likewise | d7681e5e, 17197c64 | `./dev demo` passed on the first. `./dev test` on the second was stopped for lack of time, with no failure in the unit tests, the page's, and the first 38% of the end-to-end tests. Three files of new tests then showed a hole in [T80](bug-t80-stars-factors.md)'s fix. |
+| A minimal Debian 13, likewise | d7681e5e, 17197c64 | `./dev demo` passed on the first. `./dev test` on the second was stopped for lack of time, with no failure in the unit tests, the page's, and the first 38% of the end-to-end tests. Three files of new tests then showed a hole in [T80](bugs/in_r/t80-stars-factors.md)'s fix. |

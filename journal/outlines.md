@@ -71,7 +71,7 @@ strictly inside a rectangle, which no later merge can cancel, so the verdict doe
 went through a cluster in 2.3 s, and was 110 MB as a GeoPackage.
 
 That does not bound memory: long ragged stripes could all be open at once. 0.2.0 allowed the open patches of one rectangle 100 million corners together,
-which depended on where the seams lay. They are now [packed, and have no limit](bug-n2-pairs-on-a-seam.md).
+which depended on where the seams lay. They are now [packed, and have no limit](bugs/metrics/n2-pairs-on-a-seam.md).
 
 ## Links
 

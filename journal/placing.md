@@ -2,7 +2,7 @@
 
 ## A region's cells depended on its set
 
-[A check of the promises](promise-check-7.md) found a polygon that gained a cell when it was picked alone. Three things led from the set to the polygon:
+[A check of the promises](checks/promise-check-7.md) found a polygon that gained a cell when it was picked alone. Three things led from the set to the polygon:
 
 - One lattice lay over the box round all polygons, and its worst bend decided into how many parts each edge was cut.
 - A set of over 50,000 vertices was moved by interpolation, and a smaller one by PROJ.

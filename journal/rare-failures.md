@@ -28,7 +28,7 @@ In `test_every_promise_holds[cores]`, one worker must finish a long job while th
 
 ## Two more, after the fixes
 
-- **`kill-warm-workers` never hit its job.** Before its blow it submits three more jobs. Since [the store is proven](bug-h1-copy-of-the-store.md) for each, their answers took 1.1 to 1.4 s on a busy machine with S3, and the target
+- **`kill-warm-workers` never hit its job.** Before its blow it submits three more jobs. Since [the store is proven](bugs/store/h1-copy-of-the-store.md) for each, their answers took 1.1 to 1.4 s on a busy machine with S3, and the target
   had ended. No promise was broken, but the story `caches` fails if a fault hits nothing. The three are now sent side by side, and the blow came after 0.15 s in our run, without waiting for their answers.
 - **A test of the page** looked for "2,000 × 2,000 cells", which two other maps in the list also show if certain tests ran before it. It now looks for the whole sentence.
 
@@ -36,7 +36,7 @@ In `test_every_promise_holds[cores]`, one worker must finish a long job while th
 The blow comes within about 0.08 s, not 0.15 s, so on a slow machine the three may not have begun by then. Only the target must be hit, as before.
 
 The other changes to `tests/faults/rig`, `trial.py` and `test_import_waits.py` add faults or ask for more. So do those to `tests/sim`, with one exception: a second control node now gets its life and its store back *before* the jobs must end.
-In 0.2.0 they also had to end while two live nodes of three had lost the store for good. That is no longer tested, since a proof needs a majority. It is a cost of [H1](bug-h1-copy-of-the-store.md) in availability.
+In 0.2.0 they also had to end while two live nodes of three had lost the store for good. That is no longer tested, since a proof needs a majority. It is a cost of [H1](bugs/store/h1-copy-of-the-store.md) in availability.
 
 ## And one more
 
@@ -47,7 +47,7 @@ In 0.2.0 they also had to end while two live nodes of three had lost the store f
 ## Another cluster took the port of a node that was down
 
 Three tests each failed once with "Address already in use" or "The token is unknown", on a machine that ran other clusters too.
-[The counter of ports](bug-c13-taken-port.md) keeps only one user's clusters apart. A cluster of another user, or with another `/tmp`, has a counter of its own, and 0.2.0 draws at random.
+[The counter of ports](bugs/nodes/c13-taken-port.md) keeps only one user's clusters apart. A cluster of another user, or with another `/tmp`, has a counter of its own, and 0.2.0 draws at random.
 Our counter did not come round again: it moved by 200 to 700 a minute, of 22,000.
 
 We then caught a fourth. A run of the suite by another user, in a container on the same network, had written two of the test's ports into its own cluster's file, 0.03 s after the test's NATS had ended.
@@ -74,7 +74,7 @@ The ten property tests, whose seeds are random, passed over 100 times each. The 
 In 17 of 48 repeats there were two or three at each look for 8 s, and none of those was old. So the program was right, and the test passed only when the two rhythms drifted apart.
 It now demands, twice, that every stamp from before a later change is removed, and that one or two are left.
 
-The suite has also shown three real bugs by chance: [W80](bug-w80-heap-in-pieces.md), [H88](bug-h88-first-round-on-a-slow-store.md) and [H89](bug-h89-port-that-browsers-refuse.md).
+The suite has also shown three real bugs by chance: [W80](bugs/limits/w80-heap-in-pieces.md), [H88](bugs/store/h88-first-round-on-a-slow-store.md) and [H89](bugs/nodes/h89-port-that-browsers-refuse.md).
 
 **Second reader** of the test of stamps. An idle node never had just one in 1,000 looks, and none lasted over 5.4 s. By reading, the new test is as strict about leaks.
 

@@ -11,23 +11,23 @@ dda4a1bf was cloned into a root that debootstrap made, with a warm compiler cach
 | `test_this_release_is_kept` | 0.4.0 had no sample in `tests/data`. It now has. |
 | W113, on the page | Its last line needed a later Node.js than Debian's. That is mended. |
 | Two of Slurm's | `nsenter` leaves a chroot, so they listed the outer machine's `/mnt`. |
-| `test_s11_a_tiny_geotiff_` | An import of 2.56 billion cells on one crowded core took over 90 s. That was [T602](bug-t602-small-reads-of-wide-strips.md). |
+| `test_s11_a_tiny_geotiff_` | An import of 2.56 billion cells on one crowded core took over 90 s. That was [T602](bugs/reading/t602-small-reads-of-wide-strips.md). |
 
 The second try used `pivot_root`, and no real maps either. `./dev demo` passed on ed9fc3b1. `./dev test` then lacked git, which it now installs, and passed all 20 stages on 7f85ee80. It skipped the tests that need the real maps, and Helm's.
 
 ## Failures of the whole suite
 
-CI failed once on 94b69b80, for [T601](bug-t601-a-folder-left-by-an-interrupt.md). Of the later runs, one failed because the changelog lacked a blank line before a heading, which broke the manual's site.
+CI failed once on 94b69b80, for [T601](bugs/backups/t601-a-folder-left-by-an-interrupt.md). Of the later runs, one failed because the changelog lacked a blank line before a heading, which broke the manual's site.
 
 ## Fixes that were not shipped at first
 
 They were ready too late for the whole suite and for a tester.
 
-They were those of [S425](bug-s425-exchanged-disks-and-a-node-behind.md), [R501](bug-r501-renewed-workers-file.md), [R502](bug-r502-nodes-of-7bab56d9-unseen.md) and a part of [R404](bug-r404-pending-jobs-that-still-run.md). All have been shipped since.
+They were those of [S425](bugs/ledger/s425-exchanged-disks-and-a-node-behind.md), [R501](bugs/nodes/r501-renewed-workers-file.md), [R502](bugs/upgrades/r502-nodes-of-7bab56d9-unseen.md) and a part of [R404](bugs/upgrades/r404-pending-jobs-that-still-run.md). All have been shipped since.
 
 ## The independent tests
 
-They cover [the promises](promise-check-14.md), [the upgrade](testing-the-upgrade-to-0.4.0.md) and [plain use](testing-plain-use.md), all on d24cecde.
+They cover [the promises](checks/promise-check-14.md), [the upgrade](testing-the-upgrade-to-0.4.0.md) and [plain use](testing-plain-use.md), all on d24cecde.
 
 The independent test of the fixes found seven bugs. Two ended when we undid the fixes of S424 and of Python's C414. Of the others, only B507 is still open.
 

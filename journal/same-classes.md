@@ -8,7 +8,7 @@ Clients show its verdict. Two products and moved thresholds now need an answer f
 
 One file was imported with `10=1,*=2` and with `20=1,*=2`. `change` found that half of it had changed. The old check first guessed whether two sets of rules were
 "for one product", and these name no value in common. Each earlier fix of that guess had traded a wrong answer for a needless refusal or the reverse
-([S424](bug-s424-products-that-share-a-code.md), [B507](bug-b507-rules-that-differ-in-absent-values.md), [F603](bug-f603-two-products-and-an-absent-class.md)).
+([S424](bugs/classes/s424-products-that-share-a-code.md), [B507](bugs/sources/b507-rules-that-differ-in-absent-values.md), [F603](bugs/classes/f603-two-products-and-an-absent-class.md)).
 The import had seen the fact that settles it, and had thrown it away.
 
 ## The options
@@ -35,7 +35,7 @@ The control node could have added it to each result, but a job would then read e
 They are two members because the years of a product differ only in the second. `census/layers.cpp` cuts that member out as text, so a query over forty years still parses no `run`.
 
 R used to submit a job on all the maps of a list and cancel it, only to hear admission's verdict. It now sends the results' descriptions to one route, so maps on two clusters and saved legends are compared too
-([C413](bug-c413-cluster-maps-counted-apart.md)).
+([C413](bugs/in_r/c413-cluster-maps-counted-apart.md)).
 
 ## What it did to the size
 

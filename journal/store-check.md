@@ -6,10 +6,10 @@ Where it finds a loss at a new place, an operator decides, and no longer a rule.
 
 ## The problem
 
-The comparison that [G21](bug-g21-incomplete-copy.md) began had to answer two questions: is anything missing, and did the original have it?
+The comparison that [G21](bugs/store/g21-incomplete-copy.md) began had to answer two questions: is anything missing, and did the original have it?
 Only a guess answers the second. The guesses used the list of a take-over, the time of a file that 0.2.0 wrote, and the age of the identity object.
 Each left a hole through which an incomplete copy passed, after which an operator would delete the original:
-[V71](bug-v71-replica-at-the-same-address.md), [V72](bug-v72-taken-over-and-moved.md) and [V84](bug-v84-archived-head-of-a-copy.md).
+[V71](bugs/store/v71-replica-at-the-same-address.md), [V72](bugs/upgrades/v72-taken-over-and-moved.md) and [V84](bugs/store/v84-archived-head-of-a-copy.md).
 No byte was compared, so a copy with a flipped bit passed too. And the only way to go on with a real loss was a restore, which excused all other losses unseen.
 
 Two more holes were reproduced on 0.3.0 for this page. A copy made with `cp -al` was not checked at all, since a hard link keeps the identity file's time of birth.
@@ -26,7 +26,7 @@ Nor was a copy that a restored ledger took over.
 | What is a folder's place? | The latest birth of the identity file and its two folders. In an original that is the file's, as 0.3.0 recorded it. | Adding the folder's birth: every upgrade would read the whole store. |
 | Who checks in the background? | Each control node by itself, in memory. It thus checks its own mount. | One node, with its position in the ledger: a third of the requests, but a write each minute, and a rule for taking turns. |
 
-**A new endpoint is not a move** ([M82](bug-m82-new-endpoint-of-one-node.md)). When a check took seconds, it was bearable that one node's new endpoint made the others check too. Now it would stop all changes for hours.
+**A new endpoint is not a move** ([M82](bugs/store/m82-new-endpoint-of-one-node.md)). When a check took seconds, it was bearable that one node's new endpoint made the others check too. Now it would stop all changes for hours.
 So a node at a new place asks the others where they found its fresh stamp. If one of those places is in use, it notes no move.
 Noting the move earlier would have passed M82's test too, and kept that stop. Recording all places that found the stamp was rejected, as nobody would have checked some of them.
 

@@ -8,13 +8,13 @@ In their final form, each held every promise in one run on a busy machine, and b
 
 | Bug | Fault | Shape | On 0.2.0 |
 |---|---|---|---|
-| [W1](bug-w1-index-memory.md) | `speckled-map` | `impatient` | Three workers had 1.2 GiB resident. |
-| [W2](bug-w2-fault-that-is-over.md) | `blink-before-a-queue` | `impatient` | The job failed for an error that was over. |
-| [W3](bug-w3-computing-is-no-hang.md) | `long-leaf` | `impatient` | The job failed as hanging. |
-| [W4](bug-w4-pool-that-is-gone.md) | `pool-is-lost-while-busy` | `impatient` | The job stood still for a minute. |
-| [W6](bug-w6-memory-of-roots.md) | `many-large-roots` | `tight` | A control node had 1,384 MiB, where 776 were allowed. |
-| [W7](bug-w7-full-lane.md) | `heavy-tasks-fill-the-lanes` | `impatient` | Each lane took 1.9 GiB, and a tiny job waited for two minutes. |
-| [W8](bug-w8-order-of-answers.md) | `every-second-part-is-late` | `tight` | The job failed as too large. |
+| [W1](bugs/limits/w1-index-memory.md) | `speckled-map` | `impatient` | Three workers had 1.2 GiB resident. |
+| [W2](bugs/jobs/w2-fault-that-is-over.md) | `blink-before-a-queue` | `impatient` | The job failed for an error that was over. |
+| [W3](bugs/jobs/w3-computing-is-no-hang.md) | `long-leaf` | `impatient` | The job failed as hanging. |
+| [W4](bugs/jobs/w4-pool-that-is-gone.md) | `pool-is-lost-while-busy` | `impatient` | The job stood still for a minute. |
+| [W6](bugs/limits/w6-memory-of-roots.md) | `many-large-roots` | `tight` | A control node had 1,384 MiB, where 776 were allowed. |
+| [W7](bugs/limits/w7-full-lane.md) | `heavy-tasks-fill-the-lanes` | `impatient` | Each lane took 1.9 GiB, and a tiny job waited for two minutes. |
+| [W8](bugs/limits/w8-order-of-answers.md) | `every-second-part-is-late` | `tight` | The job failed as too large. |
 
 **What failed.** Four things were changed after a first run. No older fault, shape or limit was touched.
 

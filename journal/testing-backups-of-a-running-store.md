@@ -9,7 +9,7 @@ It began with the fixes of O501 and O503, and then followed the manual.
 |---|---|---|
 | O601 | On a backup of the store without marks, `restore --from-disk` took a stale disk unasked. A map, a job and a revocation were lost. Seen twice, and once with 7bab56d9 | On a copy in one go it names the better disk |
 | O602 | O501 remained for a store of 0.3.0. Seen twice | A copy in one go works, as does a store of 7bab56d9 |
-| [O603](bug-o603-folder-moved-to-a-bucket.md) | After a take-over and a move from a folder to a bucket, a restored map gets a new version. Seen twice | The move alone keeps it |
+| [O603](bugs/store/o603-folder-moved-to-a-bucket.md) | After a take-over and a move from a folder to a bucket, a restored map gets a new version. Seen twice | The move alone keeps it |
 | O604 | With O602 mended, it returned if the take-over was killed and run again. Seen twice | A take-over in one go works |
 
 The cases of O601 and O602 passed on e9fbf265, and that of O604 on e704ba9b.

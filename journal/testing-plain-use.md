@@ -17,7 +17,7 @@ The random jobs ran on strips of NLCD that cross a pack's border, on five kinds 
 The other 95 of the 800 were the test's own errors. It gave 94 an option that their kind refuses, and applied one mapping unit 4-way for a job that is 8-way.
 So only 16 jobs of density, 20 of `focal` and 10 of morphology count, and none of those checks the analysis's own definition.
 
-The finds are N501 to N505, with tests in `tests/regressions/test_plain_use.py`. Only N501 gives a misleading number.
+The finds are N501 to N505, with tests in `tests/regressions/clients/test_plain_use.py`. Only N501 gives a misleading number.
 
 ## Leads
 

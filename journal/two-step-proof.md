@@ -1,6 +1,6 @@
 # A proof in two steps
 
-On a bucket of 20 ms a call, a tiny job made 17 calls in a row, for 0.2 ms of labeling. Four rounds of [the proof](bug-h1-copy-of-the-store.md) took 14 of them:
+On a bucket of 20 ms a call, a tiny job made 17 calls in a row, for 0.2 ms of labeling. Four rounds of [the proof](bugs/store/h1-copy-of-the-store.md) took 14 of them:
 one to start the job, one to acknowledge it, one before its end was committed, and a longer one before that was shown.
 A write and a later look are the least that can prove anything, so the floor of a round is two calls. [A ledger in the store](log-in-the-store.md) would need the same two.
 
@@ -18,9 +18,9 @@ The rival stands for a take-over, a node that goes on alone, and a clone. These 
 | Planted: the other node looks only for the stamp | 1 | 1 | 3 |
 | Planted: the stamp is put beside the data | holds | holds | 1 |
 
-It finds four more planted bugs. We had expected to trade safety for speed, but **the longer rounds were the weaker ones.** Only the asking node looked at the marks, so [O82](bug-o82-look-after-the-stamp.md) had been mended for ends, and not for other changes.
+It finds four more planted bugs. We had expected to trade safety for speed, but **the longer rounds were the weaker ones.** Only the asking node looked at the marks, so [O82](bugs/store/o82-look-after-the-stamp.md) had been mended for ends, and not for other changes.
 `test_nothing_is_confirmed_on_marks_that_went_to_a_copy` shows that on the old rounds. Now a majority looks, and the simulator's judge wants the marks in the real store, where any store had done.
-The model leaves out Raft, [a put that lands twice](slow-ledger-and-store.md#repeating-a-slow-call), listings that are not atomic, and full stores. Three swaps within one job's ending fool both designs, so [a majority now looks for the data too](bug-v86-stray-writes.md).
+The model leaves out Raft, [a put that lands twice](slow-ledger-and-store.md#repeating-a-slow-call), listings that are not atomic, and full stores. Three swaps within one job's ending fool both designs, so [a majority now looks for the data too](bugs/backups/v86-stray-writes.md).
 
 ## The look before the stamp
 
@@ -59,7 +59,7 @@ By count, 96 slots held for 0.18 s allow the 530 a second that were seen. So a s
 
 ## Asking only as many nodes as needed
 
-A majority now [looks for the data](bug-v86-stray-writes.md), which would make 36 calls. So in a bucket a round first asks only those who settled the last one. It asks all after 100 ms, and every 5 s.
+A majority now [looks for the data](bugs/backups/v86-stray-writes.md), which would make 36 calls. So in a bucket a round first asks only those who settled the last one. It asks all after 100 ms, and every 5 s.
 We had feared that a slow node would hold up half of the rounds. But it holds up one, and is then no longer asked. By count that saves six calls, of which one is the new look.
 
 The first three rows are from three runs in turns on a quiet machine of 32 cores. The others ran once, on four cores of a busy one.

@@ -7,8 +7,8 @@ Six ways of misreading a file's values became a right answer or a question.
 ## The problem
 
 Two guesses failed in opposite directions. A map without a CRS whose cells of one unit began at 0, 0 was taken for a simulated landscape in metres.
-If it was in degrees, it had 0.36 ha for 3.7 billion ([K118](bug-k118-degrees-from-the-origin.md)). And a map within 20 km of the origin of its own projection
-was suspected of being in kilometres ([I218](bug-i218-coarse-kilometres-round-a-site.md)). That refused every small download from LANDFIRE, whose service centres its projection on the area (U210).
+If it was in degrees, it had 0.36 ha for 3.7 billion ([K118](bugs/reading/k118-degrees-from-the-origin.md)). And a map within 20 km of the origin of its own projection
+was suspected of being in kilometres ([I218](bugs/reading/i218-coarse-kilometres-round-a-site.md)). That refused every small download from LANDFIRE, whose service centres its projection on the area (U210).
 Either remedy needed `gdal_translate`.
 
 ## The options

@@ -1,7 +1,7 @@
 # Features and speed work that are not shipped
 
 [`rivals/unshipped-0.4.patch`](rivals/unshipped-0.4.patch) holds work that was meant for 0.4.0. **It is not shipped, and its figures do not describe this program.**
-The two worst bugs of 7bab56d9, a wrong `mesh_cbc` and lost pulls, came from speed work, so only its bug fixes were taken. Each of those has [its own page](bugs.md).
+The two worst bugs of 7bab56d9, a wrong `mesh_cbc` and lost pulls, came from speed work, so only its bug fixes were taken. Each of those has [its own page](bugs/README.md).
 
 The patch is whole, fixes included, so that it applies to 7bab56d9 with `git apply`. Only a binary sample of its store is left out. It adds these pages to the journal:
 

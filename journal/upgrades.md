@@ -7,10 +7,10 @@ and loses no job. Two releases cannot form one ledger, even by mistake.
 
 Every change had to be right while an older node ran beside it, and several could not be.
 
-- An old node ended a late import, and undid a delete ([B6](bug-b6-old-node-in-an-upgrade.md)).
-- Transposing one kind of map took five fixes, of which three were only for a mixed cluster: [Q73](bug-q73-window-admitted-by-020.md), [P81](bug-p81-job-run-by-020.md) and
-  [D82](bug-d82-early-job-called-wrong.md). Their code lay in admission, in the start of each job and in each task.
-- A former ledger of 0.2.0 could destroy what its successor had restored ([V82](bug-v82-former-collector-of-0-2-0.md)).
+- An old node ended a late import, and undid a delete ([B6](bugs/upgrades/b6-old-node-in-an-upgrade.md)).
+- Transposing one kind of map took five fixes, of which three were only for a mixed cluster: [Q73](bugs/upgrades/q73-window-admitted-by-020.md), [P81](bugs/upgrades/p81-job-run-by-020.md) and
+  [D82](bugs/upgrades/d82-early-job-called-wrong.md). Their code lay in admission, in the start of each job and in each task.
+- A former ledger of 0.2.0 could destroy what its successor had restored ([V82](bugs/backups/v82-former-collector-of-0-2-0.md)).
 
 ## Keeping two releases apart
 
@@ -60,7 +60,7 @@ With the released 0.3.0, three control nodes, nine pending jobs with a window, a
 | Stop all, and start 0.3.0 again | It ran a job. |
 | `take-over` while an idle cluster of 0.3.0 ran at other addresses | Refused after 1.2 s. |
 
-The suite has no old program. `tests/regressions/test_releases.py` runs a real etcd with the certificate that the old releases gave it.
+The suite has no old program. `tests/regressions/upgrades/test_releases.py` runs a real etcd with the certificate that the old releases gave it.
 
 ## Cost and limits
 

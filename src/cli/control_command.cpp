@@ -95,12 +95,12 @@ void add_restore(CLI::App& ledger) {
       command.add_flag("--from-disk")->description("Use this node's own disk instead");
   // Lets a cluster go on whose best disks are gone. Off because the take-over then wipes any that
   // are not; turn it on only when they are. There is no gain to measure. See
-  // journal/bug-o3-lagging-disk.md.
+  // journal/bugs/backups/o3-lagging-disk.md.
   command.add_flag("--accept-loss", options->accepts_loss, "Even if another node's disk had more")
       ->needs(from_disk);
   // Lets a ledger that has lost the store have it again. Off because that drops all that the newer
   // one has acknowledged; turn it on after a take-over by mistake. There is no gain to measure. See
-  // journal/bug-o51-disk-from-before-a-take-over.md.
+  // journal/bugs/backups/o51-disk-from-before-a-take-over.md.
   command
       .add_flag("--give-back", options->gives_back, "Even if the disk is from before a take-over")
       ->needs(from_disk);
@@ -202,7 +202,7 @@ void add_control_commands(CLI::App& app) {
   control.add_option("--local-cluster", options->local_cluster)->group("");  // For `cluster up`.
   // Keeps a rehearsal whose restore failed from starting as a real node. Off because a real node
   // has no restored ledger; turn it on for every rehearsal. There is no gain to measure. See
-  // journal/bug-c6-rehearsal-as-a-twin.md.
+  // journal/bugs/backups/c6-rehearsal-as-a-twin.md.
   control.add_flag("--rehearsal", options->rehearsal,
                    "Start only if `ledger restore` has filled the folder");
   on_run(control, [options]() -> Result<> {

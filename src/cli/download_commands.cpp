@@ -112,7 +112,7 @@ void add_download(CLI::App& command, const std::string& output = "") {
                   ".csv, a layer as .gpkg, .geojson, .shp and so on, or - for CSV on stdout")
       ->required();
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
-  // turn it on to replace one. See journal/bug-a3-old-side-files.md.
+  // turn it on to replace one. See journal/bugs/outputs/a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite, "Replace that file if it exists");
   // --wait saves polling. It is off so that the command returns at once; turn it on in a script
   // that needs the job's end. Its gain was not measured, and no journal entry covers it.

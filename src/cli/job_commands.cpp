@@ -230,7 +230,7 @@ std::shared_ptr<Options> add_census_options(CLI::App& command, bool keeps_output
   options->job.keeps_outputs = keeps_outputs;
   options->job.add_to(command, /*on_a_cluster=*/true);
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
-  // turn it on to replace one. See journal/bug-a3-old-side-files.md.
+  // turn it on to replace one. See journal/bugs/outputs/a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite, "Replace an output file if it exists");
   add_format_option(command, options->format);
   return options;

@@ -127,7 +127,7 @@ void add_synth_command(CLI::App& app) {
       ->allow_extra_args(false)
       ->excludes("--name");
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
-  // turn it on to replace one. See journal/bug-a3-old-side-files.md.
+  // turn it on to replace one. See journal/bugs/outputs/a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite,
                    "Replace the GeoTIFF or the named map if it exists");
   add_threads_option(command, options->threads);

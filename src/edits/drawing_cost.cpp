@@ -5,7 +5,7 @@
 namespace patchcensus {
 namespace {
 
-// journal/bug-a101-drawing.md has the timings.
+// journal/bugs/jobs/a101-drawing.md has the timings.
 constexpr double cost_of_a_row = 10;  // Of one segment.
 constexpr double cost_of_an_edited_cell = 0.01;
 constexpr double cost_of_a_barriers_cell = 0.5;

@@ -2,7 +2,7 @@
 //
 // A low priority counts only within one node: the kernel shares the cores equally between sessions,
 // services or containers. So where a node has neighbours, a busy user's threads must sleep to make
-// room (journal/bug-h8-hostile-waits.md).
+// room (journal/bugs/security/h8-hostile-waits.md).
 #pragma once
 
 #include <atomic>

@@ -28,7 +28,7 @@ def pytest_collection_modifyitems(items):
     """A test of an open bug fails the suite if it passes, because that bug's row must then go."""
     still_open = open_bugs()
     for item in items:
-        if item.path.parent == Path(__file__).parent and (bug := bug_of(item.name)) in still_open:
+        if item.path.is_relative_to(Path(__file__).parent) and (bug := bug_of(item.name)) in still_open:
             if not item.get_closest_marker("control"):
                 item.add_marker(pytest.mark.xfail(reason=f"{bug} is a known issue", strict=bug not in MAY_NOT_SHOW))
                 if bug in NEED_IDLE_CORES:

@@ -20,8 +20,8 @@ from test_upgrade import get, ledger
 
 from . import described_maps
 from .small_maps import LAND, write_map
-from .test_across_releases import land, tif
-from .test_pending_as_fresh import isle
+from .upgrades.test_across_releases import land, tif
+from .upgrades.test_pending_as_fresh import isle
 
 LEGENDS = {"sound": ("corine", (1, 2, 3, 4, 5)), "corine": ("corine", (1, 2, 3, 4, 48)),
            "mapbiomas": ("mapbiomas", (3, 4, 15, 33, 0)), "own": ("legend.csv", (1, 2, 3, 4, 5))}

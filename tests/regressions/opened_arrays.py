@@ -1,6 +1,6 @@
 """The area of an array that is made from an opened map, in a process that has no other arrays in memory."""
 
-from .test_what_objects_know import clipped
+from .in_python.test_what_objects_know import clipped
 
 
 def hectares_of(in_python, array, write=clipped, layer=".squeeze(drop=True)", is_kept=True, digits=None):
