@@ -71,9 +71,9 @@ std::optional<Duration> wait_until_failure(uint64_t job_hash, Duration deaths_la
   live.pending["job"] = {};
   Setbacks node({.node_name = "control-0", .stall_limit = 200s}, true);
   Instant now;
-  Slot slot(/*is_leaf=*/true, /*needs_cache=*/false, /*is_direct=*/false, job_hash, now);
+  Slot slot({.is_leaf = true}, job_hash, now);
   for (Duration waited{}; true; now += 100ms) {
-    if (slot.review(now, std::nullopt) != Slot::Publish::no) {
+    if (slot.review(now, std::nullopt)) {
       if (waited >= deaths_last) return std::nullopt;
       EXPECT_TRUE(slot.on_heartbeat({.worker = "worker"}, now));
     }
@@ -98,9 +98,9 @@ std::optional<Duration> wait_in_an_outage(Duration outage) {
   live.pending["job"] = {};
   Setbacks node({.node_name = "control-0", .stall_limit = 600s}, true);
   Instant now;
-  Slot slot(/*is_leaf=*/true, /*needs_cache=*/false, /*is_direct=*/false, /*job_hash=*/0, now);
+  Slot slot({.is_leaf = true}, /*job_hash=*/0, now);
   for (Duration waited{}; true; now += 100ms, waited += 100ms) {
-    if (slot.review(now, std::nullopt) != Slot::Publish::no) {
+    if (slot.review(now, std::nullopt)) {
       if (waited >= outage) return std::nullopt;
       slot.on_failure({.worker = "worker", .error = {Problem::unavailable, "It is away."}}, now);
     }
