@@ -81,3 +81,10 @@ def test_nor_need_those_of_a_map_with_years_of_loss(cli):
 def test_such_items_are_still_refused_for_several_dates(cli, dates):
     items = [unplaced(str(year), squares([1, 2]), dates, year, 4e6 + 3000 * (year - 2021)) for year in (2021, 2022)]
     assert "2 dates" in cli.refusal("run", save_items(items))
+
+
+@pytest.mark.parametrize("words", [["run"], ["import", "--to", "imported"], ["import", "--to", "map_*"]])
+def test_items_whose_assets_have_different_names_are_not_one_map(cli, words):
+    cover, quality = unplaced("cover", squares([10, 20])), unplaced("quality", squares([1, 2]), west=4e6 + 3000)
+    quality["assets"] = {"quality": quality["assets"]["data"]}
+    assert "different assets, 'data' and 'quality'" in cli.refusal(words[0], save_items([cover, quality]), *words[1:])

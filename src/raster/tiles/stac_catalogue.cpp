@@ -171,6 +171,7 @@ Result<std::vector<ListedMap>> maps_of(const std::vector<Document>& items,
                                        const std::string& asked) {
   std::map<std::string, ListedMap> by_date;
   std::map<std::string, std::string> collections;
+  std::map<std::string, std::string> assets;
   std::set<std::string> years;
   for (const Document& item : items) {
     std::string date = text_at(item.json, {"properties", "start_datetime"}).substr(0, 10);
@@ -183,6 +184,12 @@ Result<std::vector<ListedMap>> maps_of(const std::vector<Document>& items,
           first, own);
     }
     TRY_ASSIGN(const std::string asset, asset_of(item.json, asked));
+    if (const std::string& first = assets.try_emplace(date, asset).first->second; first != asset) {
+      return fail(Problem::bad_input,
+                  "The STAC items of {} have different assets, '{}' and '{}', which may not be "
+                  "tiles of one map; list only the items of one asset.",
+                  date, first, asset);
+    }
     ListedMap& map = by_date[date];
     map.tiles.push_back(resolve_link(text_at(item.json, {"assets", asset, "href"}), item.address));
     TRY(add_classes(item, asset, map));
