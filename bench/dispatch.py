@@ -63,7 +63,7 @@ def main() -> None:
     add("--jobs", type=int, default=20, help="one after another, and then as many at once")
     add("--program", type=Path, default=PROGRAM)
     arguments = parser.parse_args()
-    program, options, dice = arguments.program, ["--set", f"worker_cores={arguments.cores}"], random.Random()
+    program, options, dice = arguments.program, ["--set", f"worker_cores={arguments.cores}", "--set", "index_min_cells=0"], random.Random()
     with tempfile.TemporaryDirectory() as scratch:
         jobs = [fresh_job(dice) for _ in range(2 * arguments.jobs)]
         land = ["--preset", "continent", "--size", arguments.size]

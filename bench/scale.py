@@ -32,7 +32,7 @@ JOBS: dict[str, dict[str, Any]] = {
     "habitat": {"connectivity": 8, "reclass": {str(code): 1 if code in (10, 20, 90) else 2 for code in CLASSES}},
     "seven classes": {"connectivity": 8, "reclass": {"20": 10, "70": 60, "100": 30, "110": 90}},
 }
-SETTINGS = ["pools=64", "cache_bytes=0", "collect_every_seconds=86400", "store_check_objects=0"]
+SETTINGS = ["pools=64", "cache_bytes=0", "collect_every_seconds=86400", "store_check_objects=0", "index_min_cells=0"]
 WORKERS_IN_A_PROCESS = 25
 KINDS = {"nats-server": "NATS", "etcd": "etcd"}
 

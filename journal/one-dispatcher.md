@@ -84,6 +84,27 @@ The middle column has two changes. Queries have no such roots, so their row show
 - **The target of 30 ms is missed:** the node and NATS take 68 to 85 together, before etcd. No burst came near 1.6 s. We took no profile. Three nodes run only 96 jobs at once, and the client is one Python process; both are suspects.
 - Whether 32 workers stay within 5% is not shown, since the turns differ by a factor of two. Push did nothing for the cost of rest.
 
+## The shipped code
+
+The same benchmark ran on a quiet machine, with 800 replayed workers, 120 G cells and no tables: twice with the queues, and three times with push. Every digest was right.
+
+| | Queues | Push | Target |
+|---|--:|--:|--:|
+| The control nodes' ms for a habitat job of a burst | 192 | 97 to 109 | 30 |
+| The same with seven classes | 249 to 267 | 112 to 128 | 30 |
+| Of those, the node | 90 to 159 | 31 to 40 | |
+| NATS | 75 | 31 to 48 | |
+| etcd | 26 | 34 to 42 | |
+| Messages for each task | 7.0 | 2.3 to 2.5 | 3 |
+| 250 habitat jobs: the median wait, s | 1.4 to 1.5 | 0.7 to 0.9 | |
+| The same: until the last, s | 2.8 to 3.0 | 2.4 to 2.7 | 1.6 |
+| With seven classes: until the last, s | 3.3 to 3.7 | 3.1 to 3.5 | 1.6 |
+| A control node's cores at rest | 0.43 | 0.43 | 0.2 |
+| A tiny job after a server's freeze, s | | 0.05 | 2 |
+
+32 true workers were equal within the noise. **The control nodes' cost halved, but it and the last wait miss their targets.** No profile was taken.
+The three programs now cost about the same, and etcd costs more than before. It also takes 3 to 4 of a query's 7 ms.
+
 ## What the tests of faults showed
 
 The simulator passed at the first try, and so did the 22 trials of real nodes. It gained two options first, which the queues passed too: `--burst` kills leads in their last merge and has all workers connect again at once,
@@ -108,7 +129,7 @@ One rule is weaker. A leaf that had spilled could also be taken by its own pool,
 
 ## What is left
 
-The shipped code has not been timed: the figures above are those of its prototype. Nor has it met `bench/stress.py`, or a rest of 20 minutes on real servers.
+The shipped code has not met `bench/stress.py`, or a rest of 20 minutes on real servers.
 
 - **Admission** still measures one pace for the whole cluster, and not each worker's line. The dispatcher's `Peer` knows those lines.
 - **A stored set is placed again for each job.** `Placer` could keep it under the set's upload, the grid and the options that place it.
