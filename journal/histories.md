@@ -92,3 +92,11 @@ A town is bound by labeling.
 - A large place is cut by its box, so the leaves in a circle's corners read tiles that they do not need.
 - A new year builds the whole history again.
 - The builder reads each year's manifest in every leaf. It has run on a grid of 5,000 packs, nearly all sea, but not on a world's.
+
+## While the store is away
+
+At first a history passed an outage on, since the maps' own cells lie in the same store. [The seventeenth check](checks/promise-check-17.md) showed that this broke promise 32:
+with every cell in the workers' caches and the bucket answering 503, a new place got 503 after 20 s, where a copy without a history answered at once.
+A history now gives way to the cells for any failure but a lack of memory, and that query takes 0.2 s. An outage still withdraws nothing.
+
+A bucket that is silent, and does not refuse, still holds up the first such query until its read is given up. For a table that took 10.3 s.

@@ -1,6 +1,7 @@
 #include "history/place_history.h"
 
 #include "base/check.h"
+#include "base/memory_meter.h"
 #include "store/derived.h"
 #include "store/read_through.h"
 
@@ -96,8 +97,9 @@ size_t PlaceHistory::year_of(std::string_view map_folder) const {
   return std::ranges::find(head().years, map_folder, &HistoryYear::folder) - head().years.begin();
 }
 
+// An outage is no damage, but the maps' own cells may be in this worker's cache.
 Result<bool> PlaceHistory::give_up(const Error& error) {
-  if (error.problem == Problem::unavailable) return fail(error);
+  if (is_short_of_room(error)) return fail(error);
   if (error.problem == Problem::damaged || error.problem == Problem::not_found)
     note_bad_derived(terms_.folder);
   is_bad_ = true;

@@ -311,7 +311,7 @@ TEST_F(HistoryOfSeries, AnOutageIsNoDamage) {
     const auto answer = ask(*worker, order_for(round_the_corner));
     ASSERT_FALSE(answer) << what;
     EXPECT_EQ(answer.error().problem, Problem::unavailable);
-    EXPECT_EQ(store.trips.size(), 1);
+    EXPECT_EQ(store.trips.size(), 2) << "One for the history, and one for the maps themselves.";
     EXPECT_THAT(reported, testing::IsEmpty());
     store.is_away = false;
     expect_the_plain_answer(order_for(round_the_corner));
