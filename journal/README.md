@@ -230,4 +230,5 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The independent test of the last fixes of nodes in 0.4.0](breaking-the-last-fixes-of-nodes.md)
 - [The fifteenth check of the promises](checks/promise-check-15.md)
 - [The sixteenth check of the promises](checks/promise-check-16.md)
+- [The seventeenth check of the promises](checks/promise-check-17.md)
 - [An independent test of the last fixes of inputs](testing-the-fixes-of-inputs.md)
