@@ -97,3 +97,5 @@ We read the changes to existing tests from 950c563e to 179c4118. The manual's pr
 - An index that is wrong but has sound checksums.
 
 We read how tables and histories are chosen, keyed, listed and read, and saw no option that either ignores. We did not read the tables' folding or the histories' coding of blocks, so only the comparisons cover those.
+
+Afterwards, [histories were made to fall back](../histories.md#while-the-store-is-away) to cached cells, and the script that showed the broken promise passed. The rest of this check was not repeated.
