@@ -107,7 +107,8 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
     body["window"] = {col, row, dice.between(1, map.cols - col), dice.between(1, map.rows - row)};
   }
   if (body.contains("labels") || dice.chance(0.7)) return {number, body};
-  if (dice.chance(0.3)) body["metrics"].push_back("mesh_cbc");
+  // The program refuses mesh_cbc beside a gap.
+  if (dice.chance(0.3) && !body.contains("gap")) body["metrics"].push_back("mesh_cbc");
   if (dice.chance(0.3)) {
     body["grid"] = std::max(map.cols, map.rows) / dice.between(1, 3) + 1;
     return {number, body};
